@@ -88,6 +88,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | --- | --- | --- |
 | [claims](claims.md) | How is a task granted once, with no leader? | Majority rounds, whose messages are records. |
 | [rosters](rosters.md) | How does the team change? | The next roster is chosen like a task's owner. |
+| [old-settings](old-settings.md) | What may a node decide by settings that may be old? | Nothing for good. One gate holds pruning, and the log remembers `"always"`. |
 | [revisions](revisions.md) | How do a running team's types and budgets change? | The roster has them, and each node reopens. |
 | [roles](roles.md) | Who votes, and who is waited for? | Roles in the roster. Relays and observers count only while they are in reach. |
 | [large-teams](large-teams.md) | How do 128 nodes fit, and how far does a pose go? | Distances are told as they change. A feed counts the hops that it has left. Slots, timers and limits follow the nodes that are near, and every third hop sends at once. |

@@ -54,6 +54,8 @@ In 352 new seeds of the swarm, three on 250 kbps had late records just after a r
 
 Every confirmed record arrived once. The node has not run most of those unknown writes, but its answer while it reopens is the one of a node that has failed. An answer of its own would let clients repeat them.
 
+The rows on a new `to` and a full disk have been replaced: see [old settings](old-settings.md).
+
 ## Not built
 
 The same design has upgrades one node at a time, by a `level` and an `aim` in the roster. None of that is built, so the next release that changes the wire still needs the whole team at once.

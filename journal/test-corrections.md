@@ -961,3 +961,8 @@ The test now waits until the founder's status lists the newcomer, and then deman
 
 `ended-files-fill-budget` copied a running node's folder of files. Once in CI the node renamed a draft between the listing and the copy, and the set-up failed.
 The node is now frozen for the copy. The workload and the verdict are unchanged.
+
+## A node that cannot write its revision
+
+`test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
+The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.

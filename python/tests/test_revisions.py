@@ -204,15 +204,18 @@ def test_a_blank_disk_and_a_newcomer_get_the_revision(team: list[Node]) -> None:
     assert first_payload(other, "order") == b"drill"
 
 
-def test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later(team: list[Node]) -> None:
+def test_a_node_that_cannot_write_its_revision_runs_on_it_and_writes_it_later(team: list[Node]) -> None:
     lander, rover, _ = team
     obstacle = rover.directory / "revision.toml.new"
     obstacle.mkdir()
     apply(lander, show(lander) + SAMPLE)
-    eventually(lambda: "stays on 0 for now: cannot write" in problems(rover))
-    lander.client.write("sample", "", b"waits")
+    eventually(lambda: "its directory lacks that for now: cannot write" in problems(rover))
+    lander.client.write("sample", "", b"added")
     lander.client.write("finding", "", b"flows")
-    assert first_payload(rover, "finding") == b"flows"
+    assert (first_payload(rover, "sample"), first_payload(rover, "finding")) == (b"added", b"flows")
+    rover.kill()
+    rover.start()
+    assert rover.client.status().revision == 1
     obstacle.rmdir()
-    await_revision(1, rover)
-    assert first_payload(rover, "sample") == b"waits"
+    eventually((rover.directory / "revision.toml").exists)
+    eventually(lambda: "lacks that" not in problems(rover))

@@ -309,9 +309,12 @@ impl Claims {
         self.successor().map_or(self.roster.revision.number, |next| next.revision.number)
     }
 
-    /// Whether it [may lack rosters](Self::may_lack_rosters) that this node has known. A whole log of its last boot lacks none.
+    /// Whether it [may lack rosters](Self::may_lack_rosters) that this node has known. A whole log of its last boot lacks none,
+    /// and once all other voters have answered, nobody is left to bring any.
     pub fn may_have_forgotten_rosters(&self) -> bool {
-        self.may_lack_rosters() && self.past != Past::LostInLastBoot
+        self.may_lack_rosters()
+            && self.past != Past::LostInLastBoot
+            && !self.peers.repliers().0.covers(self.teammates())
     }
 
     /// The nodes that are waited for, under this roster or under a next one that has been chosen.

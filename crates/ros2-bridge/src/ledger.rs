@@ -20,7 +20,7 @@ use crate::outbox::Waiting;
 use crate::positions::{Life, Position, Positions, PublisherId};
 use crate::reach::{Reach, Reaches};
 use crate::routes::Route;
-use crate::state::StateFile;
+use crate::state::{State, StateFile};
 
 /// A node that takes longer to show a trace of the topic is believed to have one.
 const SEARCH: Duration = Duration::from_secs(3);
@@ -111,6 +111,11 @@ impl<'a> Ledger<'a> {
             entries.saved = Positions::default();
         }
         let mut ledger = Self { client: client.clone(), route, me, file, entries };
+        if route.is_guessed() {
+            // The node has lost the log that could tell. A repeat is better than a loss.
+            ledger.close(None).await;
+            return ledger;
+        }
         ledger.settle().await;
         // A node cannot tell when a refill has brought all of a backlog, so that one's absence proves no new team.
         if ledger.entries.saved.iter().next().is_some()
@@ -122,6 +127,14 @@ impl<'a> Ledger<'a> {
         // This also sets its room aside, before the disk can fill.
         ledger.store().await;
         ledger
+    }
+
+    /// Makes this the ledger of a route that has the same topic and another type.
+    pub async fn pass_on(self, route: &Route, state: &State) -> anyhow::Result<()> {
+        let file = state.file_of_type(&route.topic, &route.kind, "ledger");
+        file.store(&Entries { last_record: None, ..self.entries }).await;
+        anyhow::ensure!(!file.is_failing(), "cannot write {}", file.path().display());
+        Ok(())
     }
 
     /// Whether the node has never had a message of the topic, as in a team that was made anew.

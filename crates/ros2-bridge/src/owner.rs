@@ -34,7 +34,8 @@ pub struct Owner {
 impl Owner {
     /// If `state` has no directory yet, it gets that which the node had at another path.
     pub async fn claim(client: &Client, node: NodeDir, routes: &[Route], state: &State) -> Result<Self> {
-        let kinds = routes.iter().map(|route| route.kind.clone()).collect();
+        let kinds =
+            routes.iter().filter(|route| !route.is_guessed()).map(|route| route.kind.clone()).collect();
         let mut owner = Self {
             client: client.clone(),
             kinds,
@@ -80,6 +81,9 @@ impl Owner {
 
     /// Those in which the records of the bridged types were written, and the hash of the key.
     async fn boots(&self) -> Result<BTreeSet<u64>, Error> {
+        if self.kinds.is_empty() {
+            return Ok(key_hash(&self.node).into_iter().collect());
+        }
         let events = self.client.replay(&self.kinds, Start::Now).await?;
         let marks = proto::Token::from(events.token()).marks;
         // The others are the node's own notes.

@@ -129,7 +129,7 @@ pub const INCARNATION: u8 = b'i';
 pub const SUBSCRIBED: u8 = b'j';
 /// The budget that the log works to, with its [overdraft](super::room::overdraft).
 pub const BUDGET: u8 = b'$';
-/// What [`keep`](super::room::retention) needs: the ages of history, and the types that are kept always.
+/// What [`keep`](super::room::retention) needs: the ages of history, and the types that are [kept always](super::room::always).
 pub const RETENTION: u8 = b'7';
 /// Cursor name: its types and marks.
 pub const CURSOR: u8 = b'U';

@@ -30,6 +30,8 @@ impl FromStr for Keep {
             "while-room" => Ok(Self::WhileRoom),
             "delivered" => Ok(Self::Delivered),
             "always" => Ok(Self::Always),
+            // Other stores read that as no limit.
+            "0" => Err("\"0\" could mean at once or never: write \"0s\" or \"always\"".into()),
             // Other durations read that as minutes. Here it may well mean months, and history would go for good.
             _ if text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "M") => {
                 Err(format!("the M of {text:?} could mean months or minutes: write \"months\" or \"min\""))

@@ -32,6 +32,7 @@ fn a_keep_that_cannot_work_is_refused_with_its_cause() {
     for (of_node, of_type, cause) in [
         (member, r#"policy = "all", urgency = "key", keep = "forever""#, "no value of `keep`"),
         (member, r#"policy = "all", urgency = "key", keep = "3M""#, "months or minutes"),
+        (r#"keep = { science = "0" }"#, ADDRESSED, "at once or never"),
         (r#"keep = { science = "1y 6 M" }"#, ADDRESSED, "months or minutes"),
         (member, r#"policy = "latest", urgency = "key", keep = "7d""#, "no history"),
         (member, r#"policy = "all", urgency = "key", keep = "delivered""#, "has no `to`"),

@@ -14,7 +14,7 @@ use super::suspends::Suspends;
 use super::{Post, Urgent, assemble};
 
 /// The time-sensitive records that a boot has had only in its memory.
-pub struct Legacy {
+pub struct UrgentLegacy {
     schema: Arc<Schema>,
     suspends: Suspends,
     feeds: Vec<Feed>,
@@ -23,9 +23,9 @@ pub struct Legacy {
 
 impl Urgent {
     /// The node must not be used afterwards.
-    pub fn leave_legacy(&mut self) -> Legacy {
+    pub fn leave_legacy(&mut self) -> UrgentLegacy {
         let posts = std::mem::take(&mut self.board).into_posts();
-        Legacy {
+        UrgentLegacy {
             schema: self.schema.clone(),
             suspends: self.suspends,
             feeds: std::mem::take(&mut self.feeds),
@@ -34,7 +34,7 @@ impl Urgent {
     }
 
     /// Must come before the first frame.
-    pub fn take_legacy(&mut self, now: Time, store: &mut Store, legacy: Legacy) {
+    pub fn take_legacy(&mut self, now: Time, store: &mut Store, legacy: UrgentLegacy) {
         if !self.suspends.match_those(legacy.suspends) {
             return;
         }

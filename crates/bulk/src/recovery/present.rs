@@ -29,6 +29,15 @@ impl Bulk {
         self.present = Some(Present::default());
     }
 
+    /// What the next boot needs to go on with a first meeting that is not over.
+    pub fn leave_present(&mut self) -> Option<Present> {
+        self.present.take().map(|present| Present { until: None, ..present })
+    }
+
+    pub fn take_present(&mut self, present: Option<Present>) {
+        self.present = present;
+    }
+
     /// Whether the first meeting goes on, in which this node also hears what its teammates have.
     pub(crate) fn is_finding_present(&mut self, now: Time) -> bool {
         self.present.take_if(|present| present.until.is_some_and(|until| until < now));

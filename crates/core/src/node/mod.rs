@@ -52,6 +52,7 @@ use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
+pub use self::schedule::Legacy;
 use self::schedule::Outbox;
 use self::tidy::Tidying;
 use self::waits::Waits;
@@ -113,7 +114,7 @@ pub struct Node {
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
-    standing: settings::Standing,
+    settings: settings::OwnSettings,
     introductions: introductions::Introductions,
     bulletins: bulletins::BulletinFlood,
     admission: Admission,
@@ -189,7 +190,7 @@ impl Node {
         let mut node = Self {
             bulk: Bulk::new(&store, &links, &outlets),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
-            standing: settings::Standing::new(revision),
+            settings: settings::OwnSettings::new(revision),
             introductions: Default::default(),
             bulletins: Default::default(),
             admission: Admission::new(&schema.types, now),

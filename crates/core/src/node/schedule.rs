@@ -113,15 +113,22 @@ impl Outbox {
     }
 }
 
+/// What the next boot of the same process cannot read from the disk.
+pub struct Legacy {
+    records: rille_urgent::UrgentLegacy,
+    present: Option<rille_bulk::Present>,
+}
+
 impl Node {
-    /// Gives up the time-sensitive records that the next boot cannot read from the disk. The node must not be used afterwards.
-    pub fn leave_legacy(&mut self) -> crate::Legacy {
-        self.urgent.leave_legacy()
+    /// Gives up the time-sensitive records, and an observer's search for the present. The node must not be used afterwards.
+    pub fn leave_legacy(&mut self) -> Legacy {
+        Legacy { records: self.urgent.leave_legacy(), present: self.bulk.leave_present() }
     }
 
     /// Takes [those of the last boot](Self::leave_legacy), before any frame.
-    pub fn take_legacy(&mut self, now: Time, legacy: crate::Legacy) {
-        self.urgent.take_legacy(now, &mut self.store, legacy);
+    pub fn take_legacy(&mut self, now: Time, Legacy { records, present }: Legacy) {
+        self.bulk.take_present(present);
+        self.urgent.take_legacy(now, &mut self.store, records);
         self.commits.within(now, Duration::ZERO);
     }
 

@@ -14,14 +14,14 @@ use crate::Refusal;
 /// By then a neighbour has told a new boot of its runs.
 const TELLING_TIME: Duration = Duration::from_secs(10);
 
-pub struct Standing {
+pub struct OwnSettings {
     /// The revision that this boot runs on.
     pub revision: u32,
     /// Whether a disk fault has ceased to count, although the claims have not recovered.
     is_fault_settled: bool,
 }
 
-impl Standing {
+impl OwnSettings {
     pub fn new(revision: u32) -> Self {
         Self { revision, is_fault_settled: false }
     }
@@ -31,7 +31,7 @@ impl Node {
     /// Why this node's settings may be old, if they may. The words follow "this node".
     pub fn settings_doubt(&self) -> Option<&'static str> {
         match () {
-            () if self.claims.machine.newest_revision() > self.standing.revision => {
+            () if self.claims.machine.newest_revision() > self.settings.revision => {
                 Some("has yet to take up the team's newest revision")
             }
             () if self.may_have_lost_changes() => {
@@ -56,7 +56,7 @@ impl Node {
 
     /// Whether a disk fault may have taken changes of the team, which this node has yet to learn again.
     fn may_have_lost_changes(&self) -> bool {
-        !self.standing.is_fault_settled
+        !self.settings.is_fault_settled
             && self.claims.machine.may_have_forgotten_rosters()
             && (self.store.incarnation() != 0 || self.store.hold_stage() == Some(Stage::Behind))
     }
@@ -64,7 +64,7 @@ impl Node {
     /// Takes an operator's word that no teammate can bring those changes. Returns whether the node was waiting for them.
     pub(super) fn trust_settings(&mut self) -> bool {
         let was_waiting = self.may_have_lost_changes();
-        self.standing.is_fault_settled |= was_waiting;
+        self.settings.is_fault_settled |= was_waiting;
         was_waiting
     }
 

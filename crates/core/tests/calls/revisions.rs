@@ -105,13 +105,11 @@ fn a_carrier_keeps_the_only_copy_for_a_recipient_that_it_has_yet_to_know() {
     team.write(ROVER, ALL, "", b"sample");
     team.run(10);
     team.group(&[0, 1, 2]);
-    team.cut = vec![(CARRIER, SPARE), (CARRIER, 2)];
-    revise(&mut team, &[0, 2]);
+    revise(&mut team, &[]);
     retire(&mut team);
     assert_eq!(answer(&mut team, SPARE, Request::Retire(NodeId(ROVER as u8))), Some(Outcome::Done));
-    team.cut.clear();
     team.run(10);
-    team.restart(CARRIER);
+    (0..3).for_each(|node| team.restart(node));
     team.run(20);
     assert_eq!(team.history(SPARE, ALL), records(["sample"]));
 }

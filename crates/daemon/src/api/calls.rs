@@ -567,12 +567,14 @@ impl node_server::Node for Calls {
     }
 
     async fn get_status(&self, _: Request<Empty>) -> Reply<proto::Status> {
-        let (roster, is_anonymous) = self
-            .shared
-            .with_boot(|boot, _| (Some(status::roster(self.team(), &boot.node)), boot.node.is_anonymous()))?;
+        let (roster, is_anonymous, may_lack_revision) = self.shared.with_boot(|boot, _| {
+            let node = &boot.node;
+            (Some(status::roster(self.team(), node)), node.is_anonymous(), node.settings_doubt().is_some())
+        })?;
         Ok(proto::Status {
             roster,
             is_anonymous,
+            may_lack_revision,
             ..status::status(&self.shared.identity, self.shared.status()?)
         }
         .into())

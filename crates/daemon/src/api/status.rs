@@ -40,6 +40,7 @@ pub fn status(identity: &Identity, status: Status) -> proto::Status {
         counters: Some(counters(status.counters)),
         roster: None,
         is_anonymous: false,
+        may_lack_revision: false,
         revision: identity.revision(),
     }
 }

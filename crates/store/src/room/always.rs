@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Store, table};
 
-/// With a type's number: its [`Mark`]. Up to format 6 the entry is empty.
+/// With a type's number: its [`AlwaysMark`]. Up to format 6 the entry is empty.
 const ALWAYS: [u8; 2] = [table::RETENTION, 0];
 
 #[derive(Default, Serialize, Deserialize)]
-struct Mark {
+struct AlwaysMark {
     /// Whether only this node's own table can end it, and not the type's.
     is_of_node: bool,
     /// What that table said at the last start.
@@ -34,8 +34,8 @@ impl Store {
     pub(crate) fn load_always(&mut self, is_restored: bool) {
         for kind in self.schema.ids() {
             let key = key(self.type_numbers[kind.index()]);
-            let mark = table::load_with(&self.log, &key, |it| it.take_later::<Option<Mark>>())
-                .map(|mark| mark.unwrap_or(Mark { is_of_node: true, stated: Some(Keep::Always) }));
+            let mark = table::load_with(&self.log, &key, |it| it.take_later::<Option<AlwaysMark>>())
+                .map(|mark| mark.unwrap_or(AlwaysMark { is_of_node: true, stated: Some(Keep::Always) }));
             match self.next_mark(&self.schema[kind].retention, mark, is_restored) {
                 Some(mark) => table::save(&mut self.log, &key, &Some(mark)),
                 None => self.log.delete(&key),
@@ -43,18 +43,23 @@ impl Store {
         }
     }
 
-    fn next_mark(&self, retention: &Retention, mark: Option<Mark>, is_restored: bool) -> Option<Mark> {
+    fn next_mark(
+        &self,
+        retention: &Retention,
+        mark: Option<AlwaysMark>,
+        is_restored: bool,
+    ) -> Option<AlwaysMark> {
         let of_node = retention.of_nodes.get(&self.me).copied();
         if retention.of(self.me) == Some(Keep::Always) {
-            return Some(Mark { is_of_node: of_node.is_some(), stated: Some(Keep::Always) });
+            return Some(AlwaysMark { is_of_node: of_node.is_some(), stated: Some(Keep::Always) });
         }
-        let Mark { is_of_node, stated: before } = mark?;
+        let AlwaysMark { is_of_node, stated: before } = mark?;
         let stated = if is_of_node { of_node } else { retention.of(self.me) };
         let is_changed = match retention.revised {
             Some(changes) => changes.of_nodes.contains(self.me) || changes.of_type && !is_of_node,
             None => !is_restored && stated.is_some() && stated != before,
         };
-        (!is_changed).then_some(Mark { is_of_node, stated })
+        (!is_changed).then_some(AlwaysMark { is_of_node, stated })
     }
 
     pub(super) fn is_kept_always(&self, kind: TypeId) -> bool {

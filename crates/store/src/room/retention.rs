@@ -20,6 +20,8 @@ const SLICES: u32 = 32;
 const SHORTEST_SLICE: Duration = Duration::from_secs(1);
 /// A power cut takes at most this much from the ages.
 const SAVING_GAP: Duration = Duration::from_secs(30);
+/// In any more time between two counts the node has not run, as in a suspend.
+const LONGEST_TICK: Duration = Duration::from_secs(2);
 
 /// The running time. With a run's number: its marks.
 const AGES: [u8; 2] = [table::RETENTION, 1];
@@ -68,7 +70,8 @@ impl Store {
     /// Lets history grow older, and notes what has been stored since the last call.
     pub fn count_ages(&mut self, now: Time) {
         let ages = &mut self.room.ages;
-        ages.running += ages.counted_at.replace(now).map_or(Duration::ZERO, |last| now - last);
+        ages.running +=
+            ages.counted_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(LONGEST_TICK));
         let limits = self.schema.ids().filter_map(|kind| Some((kind, self.age_limit(kind)?)));
         let runs = limits.flat_map(|(kind, limit)| self.runs_of(kind).map(move |(no, _)| (no, limit)));
         let (running, mut must_save) = (self.room.ages.running, false);

@@ -76,7 +76,7 @@ impl Node {
             }),
             sent: [sent.header, sent.control, sent.urgent, sent.bulk],
             keys: self.key_ids(),
-            revision: self.standing.revision,
+            revision: self.settings.revision,
         }
     }
 

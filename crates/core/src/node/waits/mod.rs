@@ -277,7 +277,7 @@ impl Node {
         {
             if self.store.given_up(no).is_forfeit(end) { Verdict::AfterGap } else { Verdict::Replicated }
         } else if answer == Some(false) {
-            Verdict::Lost
+            if self.store.doubts_settings() { Verdict::Open } else { Verdict::Lost }
         } else {
             let RecordId { boot, seq, .. } = self.store[no].id_at(end);
             Verdict::Doubtful(Subject::Record { boot, seq })

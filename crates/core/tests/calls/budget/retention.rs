@@ -309,3 +309,16 @@ fn a_custodians_records_cross_a_node_that_has_pruned_a_stream_with_two_runs() {
     assert_eq!(stored(&team, 1, ALL), 0);
     assert_eq!(pass(&mut team, 40), (11, 0));
 }
+
+#[test]
+fn a_pause_adds_nothing_to_an_age() {
+    let mut team = Script::new(2, None);
+    set_keep(&mut team, 0, ALL, AGE);
+    team.write(0, ALL, "", b"sample");
+    team.run(15);
+    team.now += Duration::from_secs(60);
+    team.run(15);
+    assert_eq!(stored(&team, 0, ALL), 1);
+    team.run(15);
+    assert_eq!(stored(&team, 0, ALL), 0);
+}
