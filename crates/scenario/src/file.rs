@@ -365,6 +365,7 @@ pub enum FaultWord {
     ChangeDiskFaults,
     ChangeRole,
     Revise,
+    Replace,
     ChangeKey,
     EndKey,
     SubscribeNow,

@@ -70,7 +70,14 @@ impl Scenario {
         let size = self.team.founders().len().max(node.index() + 1);
         let (nodes, newcomers) = (self.team.nodes[..size].into(), size - self.team.founders().len());
         let disk_budget = self.nodes[node.index()].disk_budget;
+        let mut types = self.team.types.clone();
+        for fault in &self.faults {
+            if let FaultKind::Trouble(Trouble::Replace(kind)) = fault.kind {
+                types[kind.index()].to = Some(NodeSet::of(fault.node));
+            }
+        }
         Arc::new(Team {
+            types,
             nodes,
             newcomers,
             disk_budget,
@@ -412,6 +419,8 @@ pub enum Trouble {
     Role(Role),
     /// Its operator applies the next revision.
     Revise,
+    /// It is the type's only recipient until the first revision, which a teammate's operator applies.
+    Replace(TypeId),
     /// Its operator gives it the team's second key.
     NewKey {
         /// Whether it still has the first.

@@ -59,6 +59,8 @@ pub struct Machine {
     pub team: Arc<Team>,
     /// The revision that it runs that team under.
     pub revision: u32,
+    /// The scenario's team, whose `to` holds from the first revision on.
+    revised_team: Arc<Team>,
     /// The scenario's nodes, by which the operator knows that a roster lacks none.
     machines: usize,
     first_key: TeamKey,
@@ -95,6 +97,7 @@ impl Machine {
             me,
             team: scenario.first_team(me),
             revision: 0,
+            revised_team: scenario.team.clone(),
             machines: scenario.nodes.len(),
             first_key: scenario.key(),
             keys: scenario.key().into(),
@@ -335,7 +338,7 @@ impl Machine {
     fn open(&mut self, now: Time) {
         let boot = BootId::from_u64(self.rng.random());
         let config = Config {
-            team: Arc::new(crate::operator::revised(&self.team, self.revision)),
+            team: Arc::new(crate::operator::revised(&self.team, self.revision, &self.revised_team)),
             revision: self.revision,
             keys: self.keys.clone(),
             me: self.me,
@@ -643,6 +646,7 @@ impl Machine {
             | Trouble::Join
             | Trouble::Revoke
             | Trouble::Revise
+            | Trouble::Replace(_)
             | Trouble::DiskFaults(_)
             | Trouble::Role(_) => {}
             Trouble::Client(quirk) => {

@@ -47,7 +47,7 @@ pub fn orders(
         }
         Trouble::DiskFaults(faults) => change(Change { disk_faults: Some(faults), ..Change::default() }),
         Trouble::Role(role) => change(Change { roles: vec![(node, role)], ..Change::default() }),
-        Trouble::Revise => change(Change {
+        Trouble::Revise | Trouble::Replace(_) => change(Change {
             revise: Some(Revision { number: revision + 1, packed: vec![node.0] }),
             ..Change::default()
         }),
@@ -67,9 +67,13 @@ pub fn orders(
 }
 
 /// What a node runs on under a revision. Each turns `compress` round, and adds a type that nobody writes, which gives the claims another number.
-pub fn revised(team: &Team, revision: u32) -> Team {
-    let turned =
-        team.types.iter().map(|def| TypeDef { compress: def.compress != (revision % 2 == 1), ..def.clone() });
+/// Each has the `to` of `last`.
+pub fn revised(team: &Team, revision: u32, last: &Team) -> Team {
+    let turned = team.types.iter().zip(&last.types).map(|(def, last)| TypeDef {
+        compress: def.compress != (revision % 2 == 1),
+        to: if revision > 0 { last.to } else { def.to },
+        ..def.clone()
+    });
     let added = (1..=revision).map(|number| TypeDef {
         name: format!("added-{number}"),
         policy: Policy::All,

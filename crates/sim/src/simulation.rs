@@ -399,6 +399,7 @@ impl Simulation {
                 | Trouble::Join
                 | Trouble::Revoke
                 | Trouble::Revise
+                | Trouble::Replace(_)
                 | Trouble::DiskFaults(_)
                 | Trouble::Role(_)),
             ) => {

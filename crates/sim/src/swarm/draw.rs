@@ -10,6 +10,7 @@ use rille_scenario::{HEADER_BYTES, Scenario};
 use super::Focus;
 use super::contacts::QUIET;
 use super::deadline::deadline_is_possible;
+use super::revisions::replaces_recipient;
 
 /// A case may settle for this many times the air that its bulk takes. That is far more than a working protocol needs, so
 /// that only a stuck one runs out.
@@ -26,7 +27,7 @@ pub fn swarm_case(focus: Focus, seed: u64) -> String {
     if focus == Focus::Prefixes {
         draw.prefixes(&case, &text);
     }
-    if focus == Focus::Revisions {
+    if focus == Focus::Revisions && !replaces_recipient(seed) {
         draw.revisions(&case);
     }
     draw.team_statuses(&case);
@@ -59,6 +60,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
             );
         }
         Focus::Prefixes => return case_without_wants(draw.focus_for_prefixes(), seed),
+        Focus::Revisions if replaces_recipient(seed) => draw.replaced_recipient(),
         Focus::Revisions => {
             let others =
                 [Focus::Disks, Focus::Roles, Focus::Contacts, Focus::Room, Focus::Restarts, Focus::Guests];
