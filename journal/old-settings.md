@@ -39,6 +39,12 @@ So the log notes which table stated it, and what that table said at the last sta
 
 A robot's own budget is still replaced by the first revision, as the manual says. An archive is then full, and loses nothing.
 
+## The swarm
+
+Its revisions changed no `to`. Now a quarter of that focus replaces a dead recipient while full rovers are away, in either order, often on a slow disk.
+The scenario has the last `to`, so the checker needed no change. On 0.8.0, 32 of the first 50 such seeds from 400 on have a violation. With the gate, none of 226 has.
+No revision of the swarm changes `keep` or a budget, and its lost disks keep their revision.
+
 ## The cost
 
 A full node with a lost disk refuses writes until it has heard enough voters, though it has history to prune. `rille resume` ends that for one boot.
