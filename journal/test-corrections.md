@@ -966,3 +966,8 @@ The node is now frozen for the copy. The workload and the verdict are unchanged.
 
 `test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
 The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.
+
+## A write that is too large, on a node that may lack a revision
+
+The simulator, the runner and the audit allowed only `TooLarge` for a write above `max_bytes`. That answer [was wrong](bugs/waits/blank-disk-calls-new-recipient-invalid.md) where a lost revision may have raised the limit.
+They now allow `CatchingUp` too, but only where a limit is set, and on a node that has had a disk fault or a team that has revisions. So they are **eased in that case**.

@@ -120,7 +120,11 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "write":
             urgent = [(kind, size) for _, kind, _, size in call["records"] if team.is_urgent(kind)]
             if any(size > team.URGENT_MAX_BYTES for _, size in urgent):
-                return {"TooLarge", "DiskFull", _UNKNOWN}
+                node, until = call["node"], answered(call)
+                may_lack_revision = history.may_be_behind(node, until) or history.may_have_reopened(
+                    node, call["t"], until
+                )
+                return {"TooLarge", "DiskFull", _UNKNOWN, *["CatchingUp"] * may_lack_revision}
             if any(
                 count > 2 * team.max_rate(kind) for kind, count in Counter(kind for kind, _ in urgent).items()
             ):

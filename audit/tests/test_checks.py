@@ -410,7 +410,12 @@ def test_a_refused_write_changes_nothing(story: Story) -> None:
 
 @pytest.mark.parametrize(
     ("size", "error", "broken"),
-    [(601, "TooLarge", set()), (601, "", {"refusal"}), (9, "OverRate", {"refusal"})],
+    [
+        (601, "TooLarge", set()),
+        (601, "", {"refusal"}),
+        (601, "CatchingUp", {"refusal"}),
+        (9, "OverRate", {"refusal"}),
+    ],
 )
 def test_just_what_is_past_a_limit_is_refused(story: Story, size: int, error: str, broken: set[str]) -> None:
     story.write("a", POSE, size=size, error=error)

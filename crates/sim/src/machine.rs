@@ -9,7 +9,7 @@ use rille_check::{Digest, NodeChange, Observation, TypeBytes};
 use rille_claims::TaskView;
 use rille_core::{Archive, Archived, BRIEF, Config, Counters, Keys, Node, Read, Receipt, Status, Tuning};
 use rille_log::Commit;
-use rille_scenario::{Notice, Scenario, Trouble};
+use rille_scenario::{FaultKind, Notice, Scenario, Trouble};
 use rille_types::{BootId, NodeId, NodeSet, Team, TeamKey, TeamKeys, Time, TypeDef, TypeId};
 
 use crate::air::Frame;
@@ -59,6 +59,8 @@ pub struct Machine {
     pub team: Arc<Team>,
     /// The revision that it runs that team under.
     pub revision: u32,
+    /// Whether the scenario has any.
+    has_revisions: bool,
     /// The scenario's team, whose `to` holds from the first revision on.
     revised_team: Arc<Team>,
     /// The scenario's nodes, by which the operator knows that a roster lacks none.
@@ -97,6 +99,10 @@ impl Machine {
             me,
             team: scenario.first_team(me),
             revision: 0,
+            has_revisions: scenario
+                .faults
+                .iter()
+                .any(|it| matches!(it.kind, FaultKind::Trouble(Trouble::Revise | Trouble::Replace(_)))),
             revised_team: scenario.team.clone(),
             machines: scenario.nodes.len(),
             first_key: scenario.key(),
@@ -264,6 +270,7 @@ impl Machine {
             may_be_full,
             may_fail_reads,
             is_cramped,
+            may_lack_revision: self.has_had_disk_fault || self.has_revisions,
             recorder,
         };
         let mut application_due = self.application.poll_at();
@@ -377,6 +384,7 @@ impl Machine {
             may_be_full: self.storage.may_be_full(now),
             may_fail_reads: false,
             is_cramped: false,
+            may_lack_revision: false,
             recorder: &mut self.recorder,
         });
         let (counted, coded) = (Counters::default(), vec![TypeBytes::default(); self.team.types.len()]);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rille_check::{Digest, Observation, Phase};
 use rille_client::{Error, NewRecord, Receipt, Replication};
-use rille_scenario::PlannedWrite;
+use rille_scenario::{Fault, FaultKind, PlannedWrite};
 use rille_types::{Policy, Time, TypeId};
 
 use super::{Plan, Session};
@@ -109,6 +109,12 @@ impl Session<'_> {
     fn scenario_sets_limit(&self, kind: TypeId, refusal: &Error) -> bool {
         match refusal {
             Error::TooLarge(_) => self.scenario.sets_max_bytes(kind),
+            Error::CatchingUp(_) => {
+                let loses_disk = |it: &Fault| {
+                    it.node == self.node && matches!(it.kind, FaultKind::Wipe | FaultKind::Rollback(..))
+                };
+                self.scenario.sets_max_bytes(kind) && self.scenario.faults.iter().any(loses_disk)
+            }
             Error::OverRate(_) => true,
             Error::DiskFull(_) => self.scenario.nodes[self.node.index()].disk_budget.is_some(),
             _ => false,

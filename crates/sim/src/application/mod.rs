@@ -53,6 +53,8 @@ pub struct Context<'a> {
     pub may_fail_reads: bool,
     /// The same for saying that it has no room to list values.
     pub is_cramped: bool,
+    /// The same for putting off a write that is past a limit, which a revision may have raised.
+    pub may_lack_revision: bool,
     pub recorder: &'a mut Recorder,
 }
 
@@ -450,6 +452,9 @@ impl Application {
         let kind = kind.index();
         let fair = match refusal {
             Refusal::TooLarge(_) if self.limited[kind] => Some(Path::WriteRefusedForSize),
+            Refusal::CatchingUp(_) if cx.may_lack_revision && (self.limited[kind] || cx.may_be_full) => {
+                Some(Path::WriteRefusedForSize)
+            }
             Refusal::OverRate(_) => Some(Path::WriteRefusedForRate),
             Refusal::DiskFull(_) if cx.may_be_full => Some(Path::WriteRefusedForRoom),
             _ => None,
