@@ -42,7 +42,8 @@ A robot's own budget is still replaced by the first revision, as the manual says
 ## The swarm
 
 Its revisions changed no `to`. Now a quarter of that focus replaces a dead recipient while full rovers are away, in either order, often on a slow disk.
-The scenario has the last `to`, so the checker needed no change. On 0.8.0, 32 of the first 50 such seeds from 400 on have a violation. With the gate, none of 226 has.
+The scenario has the last `to`, so the checker needed no change. On 0.8.0, 32 of the first 50 such seeds from 400 on have a wait that wrongly says lost. With the gate, none of 226 has a violation.
+The checker named no pruned record in those. So the swarm shows the wrong answer, and only the scripted tests the loss.
 No revision of the swarm changes `keep` or a budget, and its lost disks keep their revision.
 
 ## The cost

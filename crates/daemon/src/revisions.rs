@@ -12,7 +12,7 @@ use rille_claims::{Revision, Roster};
 use rille_core::{Node, OpenError};
 use rille_log::FsDisk;
 use rille_types::{
-    Deployment, Mistake, NodeDir, NodeSet, RadioScope, RevisionFile, TeamFile, TeamSettings, Time, parse_toml,
+    Deployment, Mistake, NodeDir, RadioScope, RevisionFile, TeamFile, TeamSettings, Time, parse_toml,
 };
 
 use crate::directory::{Identity, MAX_FILE_BYTES, read_revision, write_revision};
@@ -77,9 +77,8 @@ pub fn review(identity: &Identity, roster: &Roster, text: &str) -> Result<Review
     parse_toml(text, |_: TeamFile| {
         check_local(&own, &deployment)?;
         settings.may_follow(&present)?;
-        check_recipients(&deployment, roster, |name| {
-            present.find(name).map(|it| &it.to) != settings.find(name).map(|it| &it.to)
-        })
+        // The file has the roles with which the nodes began, and the roster the present ones.
+        deployment.team.check_relays(roster.roles, Some(&own.team))
     })?;
     if revision.packed.len() > MOST_PACKED_BYTES {
         bail!(
@@ -114,25 +113,6 @@ fn check_local(own: &Deployment, new: &Deployment) -> Result<(), Mistake> {
         );
         Err(Mistake::new("", cause, format!("start from `rille team show`; for that change, {how}")))
     })
-}
-
-/// The file has the roles with which the nodes began, and the roster the present ones.
-fn check_recipients(new: &Deployment, roster: &Roster, is_new: impl Fn(&str) -> bool) -> Result<(), Mistake> {
-    for (index, def) in new.team.types.iter().enumerate().filter(|(_, def)| is_new(&def.name)) {
-        if let Some(relay) = (def.to.unwrap_or(NodeSet::EMPTY) - roster.roles.readers()).iter().next() {
-            let cause = format!(
-                "{:?} is addressed to {:?}, which has become a relay",
-                def.name,
-                new.team.nodes[relay.index()]
-            );
-            return Err(Mistake::new(
-                format!("type.{index}.to"),
-                cause,
-                "leave it out, or change its role first",
-            ));
-        }
-    }
-    Ok(())
 }
 
 /// If a start has failed since the log refuses types that only the revision has, who the node is without them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{DurationText, Mistake, NodeId, NodeSet, NodeTable, Policy, Role, Team, TypeDef};
+use crate::{DurationText, Mistake, NodeId, NodeSet, NodeTable, Policy, Team, TypeDef};
 
 /// When history goes: the records that no voter or member is owed, and that every cursor has passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,10 +146,6 @@ impl Team {
         declared: usize,
     ) -> Result<(), Mistake> {
         for (name, &keep) in &table.keep {
-            if table.role == Role::Relay {
-                let cause = format!("{:?} is a relay, which keeps no history", table.name);
-                return Err(Mistake::new("keep", cause, "remove the line, or make the node a member"));
-            }
             let Some(def) = self.types[..declared].iter_mut().find(|def| def.name == *name) else {
                 let cause = format!("{:?} is to keep {name:?}, which is not a type", table.name);
                 return Err(Mistake::new("keep", cause, "give the name of a [[type]] table"));

@@ -84,7 +84,7 @@ impl RevisionFile {
         let unfit = BTreeSet::from_iter(self.clashes(own).chain(&self.left_out));
         let mut settings = self.settings.clone();
         settings.types.retain(|table| !unfit.contains(&table.name));
-        own.with_settings(&settings, newcomers)
+        TeamFile { revision: Some(self.number), ..own.with_settings(&settings, newcomers) }
     }
 
     /// What [that file](Self::over) says, with the changes of `keep` that have led to it.

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileError, MAX_VOTERS, Mistake, NodeId, NodeSet, Radio, Role, Roles, Team, TypeTable, any_case,
+    FileError, MAX_VOTERS, Mistake, NodeId, Radio, Role, Roles, Team, TypeDef, TypeTable, any_case,
     check_nodes, check_radio, check_types, default_disk_faults, parse_toml,
 };
 
@@ -31,7 +31,7 @@ const LEAST_DISK_BUDGET: ByteSize = ByteSize::mib(4);
 pub struct TeamFile {
     /// [`TEAM_FILE_FORMAT`], if stated.
     pub format: Option<u32>,
-    /// The revision of which this is an edit, for `rille team apply`. A node ignores it in its own file.
+    /// The revision of which this is an edit, for `rille team apply`. The roles may have changed by then, so such a file may name a relay.
     pub revision: Option<u32>,
     /// See [`Team::name`].
     pub name: String,
@@ -296,7 +296,9 @@ impl TeamFile {
                 .map_err(|mistake| mistake.within(format_args!("node.{index}")))
         };
         let budgets = self.nodes.iter().enumerate().map(budget).collect::<Result<_, _>>()?;
-        check_recipients(&team)?;
+        if self.revision.is_none() {
+            team.check_relays(team.roles, None)?;
+        }
         Ok(Deployment { team, transports, budgets })
     }
 
@@ -351,15 +353,27 @@ fn check_budget(budget: Option<ByteSize>) -> Result<Option<u64>, Mistake> {
     Ok(budget.map(|budget| budget.as_u64()))
 }
 
-fn check_recipients(team: &Team) -> Result<(), Mistake> {
-    for (index, def) in team.types.iter().enumerate() {
-        if let Some(relay) = (def.to.unwrap_or(NodeSet::EMPTY) - team.roles.readers()).iter().next() {
-            let (name, relay) = (&def.name, &team.nodes[relay.index()]);
-            let cause =
-                format!("{name:?} is addressed to {relay:?}, which is a relay and has no application");
-            let fix = "leave it out: a relay carries every type without being named";
-            return Err(Mistake::new(format!("type.{index}.to"), cause, fix));
+impl Team {
+    /// Refuses a `to` or a `keep` for a node that is a relay among `roles`, unless the team has had that `before`.
+    pub fn check_relays(&self, roles: Roles, before: Option<&Self>) -> Result<(), Mistake> {
+        for (index, def) in self.types.iter().enumerate() {
+            let old = before.and_then(|team| team.types.iter().find(|it| it.name == def.name));
+            for relay in (self.everyone() - roles.readers()).iter() {
+                let (name, node) = (&def.name, &self.nodes[relay.index()]);
+                let is_named = |def: &TypeDef| def.to.is_some_and(|to| to.contains(relay));
+                let has_keep = |def: &TypeDef| def.retention.of_nodes.contains_key(&relay);
+                if is_named(def) && !old.is_some_and(is_named) {
+                    let cause =
+                        format!("{name:?} is addressed to {node:?}, which is a relay and has no application");
+                    let fix = "leave it out, as a relay carries every type without being named, or change its role first";
+                    return Err(Mistake::new(format!("type.{index}.to"), cause, fix));
+                } else if has_keep(def) && !old.is_some_and(has_keep) {
+                    let cause = format!("{node:?} is a relay, which keeps no history");
+                    let fix = "remove the line, or make the node a member";
+                    return Err(Mistake::new(format!("node.{}.keep", relay.index()), cause, fix));
+                }
+            }
         }
+        Ok(())
     }
-    Ok(())
 }
