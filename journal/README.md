@@ -19,6 +19,8 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [history](history.md) | Which history is pruned first? | Large key types. The newest mission-critical records are spared. |
 | [level-with](level-with.md) | What can a read say of unheard teammates? | When it was last level with each. |
 | [backup](backup.md) | How is a running node copied? | From outside, up to the commit that `synced` names. |
+| [sealed-length](sealed-length.md) | What does a seal do with the filler? | It pads over it, and never shortens the file. |
+| [withheld-room](withheld-room.md) | What if a removed segment frees nothing? | The node takes it back from its own readers, and otherwise stops pruning. |
 | [full-disks](full-disks.md) | How do full nodes drain? | They agree on one stretch of one run. |
 | [compression](compression.md), [grid-coder](grid-coder.md), [deltas](deltas.md), [pose-coding](pose-coding.md), [table-coder](table-coder.md), [small-messages](small-messages.md) | How are payloads made smaller? | A coder for grids, deltas on earlier versions, and deflate for the rest. |
 

@@ -33,10 +33,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (mut progress, mut bytes) = (Progress::new(), 0);
     let mut back_up = || {
         let backup = Backup::begin(&source, &args.destination)?;
-        backup.copy(stored::snapshot(&source)?, |done, total| {
-            bytes = done;
-            progress.show(format_args!("copied {} of {}", size(done), size(total)));
-        })?;
+        backup.copy(
+            || stored::snapshot(&source),
+            |done, total| {
+                bytes = done;
+                progress.show(format_args!("copied {} of {}", size(done), size(total)));
+            },
+        )?;
         progress.show(format_args!("checking the copy"));
         let is_intact = Findings::of(backup.draft())?.is_intact();
         backup.finish().map(|()| is_intact)

@@ -3,6 +3,7 @@
 mod mcap_file;
 mod output;
 
+use std::cell::Cell;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -22,7 +23,7 @@ use super::stored;
 
 /// Write the records in a node's directory as MCAP or JSON Lines
 ///
-/// No record is changed. Exits with 3 if damage has cost records; all the others are still written.
+/// No record is changed. Exits with 3 if damage, or pruning on a full disk, has cost records; all the others are still written.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's directory
@@ -53,8 +54,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(path) = &args.output {
         output::prepare(path, &dir).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let (team, disk) = (Arc::new(team), stored::log(&dir)?);
-    let mut archive = Archive::open(team.clone(), me, disk, &kinds(&team, &args.kinds)?)
+    let (team, first, node) = (Arc::new(team), Cell::new(Some(stored::log(&dir)?)), dir.clone());
+    let open_disk = move || first.take().map_or_else(|| stored::log(&node).map_err(io::Error::other), Ok);
+    let mut archive = Archive::open(team.clone(), me, open_disk, &kinds(&team, &args.kinds)?)
         .with_context(|| format!("cannot open {}", dir.log().display()))?;
 
     let extension = args.output.as_deref().and_then(Path::extension).unwrap_or_default();
@@ -77,9 +79,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         output::sync(&file, &path).context("the export may not be on the disk")?;
     }
     if archive.met_damage() {
-        rille_program::note(
-            "warning: the log is damaged, and some records are missing; `rille check` says where",
-        );
+        rille_program::note(if archive.is_overtaken() {
+            "warning: some records are missing, since the node's disk is full, and it has pruned them during the export"
+        } else {
+            "warning: the log is damaged, and some records are missing; `rille check` says where"
+        });
         return Ok(DAMAGED.into());
     }
     Ok(ExitCode::SUCCESS)

@@ -1,4 +1,4 @@
-//! Reads all that a stopped node's log holds, without changing it.
+//! Reads all that a node's log holds, without changing it.
 
 mod boots;
 
@@ -71,6 +71,10 @@ impl Archived {
 /// The records of some types: each stream in its order, and the streams merged by the time of saving.
 pub struct Archive {
     store: Store,
+    /// Gives the log as it is at that call.
+    open_disk: Box<dyn Fn() -> io::Result<Arc<dyn Disk>>>,
+    /// Whether a running node has taken back a segment, so that records may be missing without any damage.
+    is_overtaken: bool,
     /// The next step of each open run, earliest first.
     heads: BTreeMap<(u64, RunNo), (Archived, Cursor)>,
     /// Each run that has had its turn, with the time of its head if it has one.
@@ -106,14 +110,14 @@ struct Cursor {
 }
 
 impl Archive {
-    /// Opens the log of node `me`.
+    /// Opens the log of node `me`. It calls `open_disk` again whenever a running node has [taken back](rille_log::is_reclaimed) a segment.
     pub fn open(
         team: Arc<Team>,
         me: NodeId,
-        disk: Arc<dyn Disk>,
+        open_disk: impl Fn() -> io::Result<Arc<dyn Disk>> + 'static,
         kinds: &[TypeId],
     ) -> Result<Self, OpenError> {
-        let log = Log::open_read_only(disk)?;
+        let log = Log::open_read_only(open_disk()?)?;
         // Even a new log has a table.
         let damaged = log.opened_damaged() || log.entries_from(&[]).next().is_none();
         let mut store =
@@ -127,6 +131,8 @@ impl Archive {
             taken_back: proxies.map(|(_, run)| run.name.kind).collect(),
             named: NamedBoots::new(),
             store,
+            open_disk: Box::new(open_disk),
+            is_overtaken: false,
             heads: BTreeMap::new(),
             started: BTreeMap::new(),
             damaged,
@@ -139,6 +145,18 @@ impl Archive {
     /// Whether damage has cost any records so far.
     pub fn met_damage(&self) -> bool {
         self.damaged
+    }
+
+    /// Whether the node may have dropped those instead, while they were still to be read.
+    pub fn is_overtaken(&self) -> bool {
+        self.is_overtaken
+    }
+
+    /// Looks for the bytes of a segment that the node has taken back. Returns whether a read has failed for that.
+    fn follow_node(&mut self) -> io::Result<bool> {
+        let has_followed = self.store.follow_node(&self.open_disk).map_err(io::Error::other)?;
+        self.is_overtaken |= has_followed;
+        Ok(has_followed)
     }
 
     /// Reads the first step of each run. A run without one gives its turn to the runs that follow it.
@@ -280,6 +298,7 @@ impl Archive {
                 found = true;
             }
         }
+        self.damaged |= found;
         found
     }
 
@@ -296,9 +315,16 @@ impl Archive {
                     cursor.offset = end
                 }
                 Step::Record { mut content, end } => {
+                    let (saved_ms, place) = match self.saved(cursor, start..end) {
+                        // The record had been read ahead.
+                        Err(_) if self.follow_node()? || self.is_overtaken && self.skip_damage() => {
+                            cursor.reader = Reader::default();
+                            continue;
+                        }
+                        saved => saved?,
+                    };
                     cursor.offset = end;
                     let mut id = self.store[no].id_at(end);
-                    let (saved_ms, place) = self.saved(cursor, start..end)?;
                     if self.has_copies(no) {
                         cursor.last = Some(self.unwrap_copy(no, &mut id, &mut content, saved_ms));
                     }
@@ -318,7 +344,7 @@ impl Archive {
                     cursor.offset = end;
                     return Ok(Some(Archived::Gap(self.store[no].id_at(end))));
                 }
-                Step::Wait { .. } if self.skip_damage() => self.damaged = true,
+                Step::Wait { .. } if self.follow_node()? || self.skip_damage() => {}
                 Step::Wait { .. } if let Some(end) = self.store.end_of_remnant(no, start) => {
                     cursor.offset = end;
                     return Ok(Some(Archived::Gap(self.store[no].id_at(end))));

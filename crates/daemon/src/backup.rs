@@ -5,16 +5,18 @@
 //! - It is marked as put back, so no way of restoring it goes unnoticed.
 //! - It never takes the last room of the node's disk.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rille_log::{DiskFile, DiskSnapshot, FsDisk};
+use procfs::process::Process;
+use rille_log::{DiskFile, DiskSnapshot, FsDisk, is_reclaimed};
 use rille_types::NodeDir;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::directory::{OWNER_ONLY, parent_of};
 use crate::moves::keep_signs_of_move;
@@ -22,6 +24,14 @@ use crate::transfers::{LEFT_FREE, Shelf};
 
 /// So much is written between two syncs. More would hold up the commits of a node on the same disk.
 const PIECE: u64 = 2 << 20;
+
+/// Each round copies what the node has written during the one before, so a copy that is faster than the node ends in a few.
+const MOST_ROUNDS: u32 = 16;
+
+/// An empty file that tells a draft from a finished backup with a draft's name.
+const UNFINISHED: &str = "unfinished";
+
+type LogFiles = BTreeMap<String, Arc<dyn DiskFile>>;
 
 /// The files beside the log that are copied.
 const SETTINGS: [fn(&NodeDir) -> PathBuf; 5] = [
@@ -37,6 +47,8 @@ pub struct Backup {
     source: NodeDir,
     draft: NodeDir,
     path: PathBuf,
+    /// The room of the draft's disk that is kept for the node.
+    left_free: u64,
     /// Tells the draft from one that was cut off.
     _lock: File,
 }
@@ -57,21 +69,31 @@ impl Backup {
         let draft = path.with_added_extension("partial");
         keep_signs_of_move(&draft, Some(source))?;
         let lock = take_draft(&draft).with_context(|| draft.display().to_string())?;
-        Ok(Self { source: source.clone(), draft: NodeDir::new(draft), path, _lock: lock })
+        let (device, mut left_free) = (device_of(&draft)?, 0);
+        for dir in [source.path().to_owned(), source.log()].iter().filter(|dir| dir.exists()) {
+            left_free = left_free.max(if device_of(dir)? == device { LEFT_FREE } else { 0 });
+        }
+        Ok(Self { source: source.clone(), draft: NodeDir::new(draft), path, left_free, _lock: lock })
     }
 
     /// Copies the log, and then the files, which may be newer. `progress` gets the bytes so far, and about how many there are.
-    pub fn copy(&self, log: DiskSnapshot, mut progress: impl FnMut(u64, u64)) -> Result<()> {
-        let (Self { source, draft, .. }, log) = (self, log.into_files());
+    ///
+    /// If the node [takes back](is_reclaimed) a segment that is still to be copied, the copy becomes that of a newer `snapshot`.
+    pub fn copy(
+        &self,
+        snapshot: impl Fn() -> Result<DiskSnapshot>,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<()> {
+        let (Self { source, draft, .. }, mut log) = (self, snapshot()?.into_files());
         ensure!(!log.is_empty(), "{} holds no log", source.log().display());
         let (shelf, mut done) = (Shelf(source.files()), 0);
         let total = log.values().map(|file| file.size()).sum::<io::Result<u64>>()? + shelf.bytes()?;
-        self.check_room(total, &BTreeSet::new())?;
-        let mut copy = |from: &mut dyn Read, to: &Path, held: &BTreeSet<String>| -> Result<()> {
+        self.check_room(total)?;
+        let mut copy = |from: &mut dyn Read, to: &Path| -> Result<()> {
             let mut file = File::options().write(true).create_new(true).mode(OWNER_ONLY).open(to)?;
             let mut piece = Vec::new();
             while from.take(PIECE).read_to_end(&mut piece)? > 0 {
-                self.check_room(piece.len() as u64, held)?;
+                self.check_room(piece.len() as u64)?;
                 file.write_all(&piece).and_then(|()| file.sync_data())?;
                 done += piece.len() as u64;
                 progress(done, total.max(done));
@@ -79,27 +101,53 @@ impl Backup {
             }
             Ok(file.sync_all()?)
         };
-        let mut copy = |from: &mut dyn Read, to: PathBuf, held: &BTreeSet<String>| {
-            copy(from, &to, held)
+        let mut copy = |from: &mut dyn Read, to: PathBuf| {
+            copy(from, &to)
                 .with_context(|| format!("cannot copy {}", to.file_name().unwrap_or_default().display()))
         };
 
         make_dir(&draft.log())?;
-        let mut held: BTreeSet<_> = log.keys().cloned().collect();
-        for (name, file) in log {
-            copy(&mut Reader { file, position: 0 }, draft.log().join(&name), &held)?;
-            held.remove(&name);
+        for round in 1.. {
+            let mut is_whole = true;
+            for (name, file) in log {
+                match copy(&mut Reader { file, position: 0 }, draft.log().join(name)) {
+                    Err(error) if error.downcast_ref().is_some_and(is_reclaimed) => is_whole = false,
+                    copied => copied?,
+                }
+            }
+            if is_whole {
+                break;
+            }
+            ensure!(
+                round < MOST_ROUNDS,
+                "the node's disk is full, and the node replaces its log faster than it is copied"
+            );
+            log = self.still_to_copy(snapshot()?.into_files())?;
         }
         rille_log::mark_restored(&FsDisk::open(draft.log())?)?;
 
         make_dir(&draft.files())?;
-        shelf.visit_files(|name, bytes| copy(bytes, draft.files().join(name), &held))?;
+        shelf.visit_files(|name, bytes| copy(bytes, draft.files().join(name)))?;
         for file in SETTINGS {
             if file(source).try_exists()? {
-                copy(&mut File::open(file(source))?, file(draft), &held)?;
+                copy(&mut File::open(file(source))?, file(draft))?;
             }
         }
         Ok(sync_dir(&draft.files()).and_then(|()| sync_dir(draft.path()))?)
+    }
+
+    /// Keeps the copied segments that a `newer` snapshot has at the same length, and so with the same bytes. Returns its other files.
+    fn still_to_copy(&self, mut newer: LogFiles) -> io::Result<LogFiles> {
+        for copied in fs::read_dir(self.draft.log())? {
+            let copied = copied?;
+            let (name, size) = (copied.file_name().to_string_lossy().into_owned(), copied.metadata()?.len());
+            if name.ends_with(".log") && newer.get(&name).map(|file| file.size()).transpose()? == Some(size) {
+                newer.remove(&name);
+            } else {
+                fs::remove_file(copied.path())?;
+            }
+        }
+        Ok(newer)
     }
 
     /// Where it lies until it is finished.
@@ -110,21 +158,16 @@ impl Backup {
     /// Gives it its name.
     pub fn finish(self) -> Result<()> {
         keep_signs_of_move(&self.path, Some(&self.source))?;
+        fs::remove_file(self.draft.path().join(UNFINISHED))?;
+        sync_dir(self.draft.path())?;
         fs::rename(self.draft.path(), &self.path)?;
         Ok(sync_dir(parent_of(&self.path))?)
     }
 
-    /// `held` are the log's files that are open here, and so keep their room if the node removes them.
-    fn check_room(&self, bytes: u64, held: &BTreeSet<String>) -> Result<()> {
-        let free = |dir: &NodeDir| rustix::fs::statvfs(dir.path()).map(|disk| disk.f_bavail * disk.f_frsize);
-        let device = |dir: &NodeDir| fs::metadata(dir.path()).map(|found| found.dev());
-        let kept = if device(&self.source)? == device(&self.draft)? { LEFT_FREE } else { 0 };
-        let room = free(&self.draft)?.saturating_sub(kept);
+    fn check_room(&self, bytes: u64) -> Result<()> {
+        let disk = rustix::fs::statvfs(self.draft.path())?;
+        let room = (disk.f_bavail * disk.f_frsize).saturating_sub(self.left_free);
         ensure!(bytes <= room, "it needs {bytes} more bytes, and that disk can spare {room}");
-        ensure!(
-            free(&self.source)? >= LEFT_FREE || held.iter().all(|name| self.source.log().join(name).exists()),
-            "the node's disk is nearly full, and the node needs the room of segments that are still to be copied"
-        );
         Ok(())
     }
 }
@@ -140,14 +183,24 @@ fn take_draft(path: &Path) -> Result<File> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     let (lock, draft) = (File::open(path)?, NodeDir::new(path));
     ensure!(lock.try_lock().is_ok(), "another backup is writing it");
-    let folders = [draft.log(), draft.files()];
     let left = fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    let is_own = |it: &PathBuf| folders.contains(it) || SETTINGS.iter().any(|file| file(&draft) == *it);
-    ensure!(left.iter().all(is_own) && !path.is_symlink(), "it is in the way, and no backup has made it");
-    for it in left {
+    let (mark, folders) = (path.join(UNFINISHED), [draft.log(), draft.files()]);
+    let is_own =
+        |it: &PathBuf| *it == mark || folders.contains(it) || SETTINGS.iter().any(|file| file(&draft) == *it);
+    let is_draft = (left.is_empty() || left.contains(&mark)) && left.iter().all(is_own) && !path.is_symlink();
+    ensure!(is_draft, "it is in the way, and is no unfinished backup; move or remove it");
+    File::create(&mark)?;
+    for it in left.into_iter().filter(|it| *it != mark) {
         if folders.contains(&it) { fs::remove_dir_all(it) } else { fs::remove_file(it) }?;
     }
     Ok(lock)
+}
+
+/// That of the mount, which the subvolumes of a Btrfs share, unlike the one that `stat` gives.
+fn device_of(path: &Path) -> Result<String> {
+    let id = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?.stx_mnt_id;
+    let mount = Process::myself()?.mountinfo()?.into_iter().find(|mount| mount.mnt_id as u64 == id);
+    Ok(mount.map(|mount| mount.majmin).unwrap_or_default())
 }
 
 fn make_dir(path: &Path) -> io::Result<()> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rangemap::RangeSet;
 
 use crate::format::BLOCK;
-use crate::{Disk, DiskFile};
+use crate::{Disk, DiskFile, is_reclaimed};
 
 /// The time between two tries.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -66,7 +66,9 @@ impl BadBlocks {
             let bytes = &mut buffer[(part.start - position) as usize..(part.end - position) as usize];
             while let Err(error) = file.read_at(part.start, bytes) {
                 let start = part.start / BLOCK * BLOCK;
-                if matches!(on_error, OnError::Skip) || self.given_up.contains(&start) {
+                if is_reclaimed(&error) {
+                    return Err(error);
+                } else if matches!(on_error, OnError::Skip) || self.given_up.contains(&start) {
                     self.given_up.insert(start..start + BLOCK);
                     bytes.fill(0);
                     break;

@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::bad_blocks::{BadBlocks, OnError};
 use crate::format::{self, CHECKPOINTS, FIRST_FRAME, Scan, Span};
 use crate::write::CHECKPOINT_SALT;
-use crate::{Disk, Log, OpenError, RunNo};
+use crate::{Disk, Log, OpenError, RunNo, is_reclaimed};
 
 /// Bytes of a file that were synced, and are now wrong or absent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -59,7 +59,7 @@ impl Report {
     }
 }
 
-/// Verifies every checksum of every file, and reads back all that is held.
+/// Verifies every checksum of every file, and reads back all that is held. What a running node [takes back](is_reclaimed) meanwhile is left out.
 pub fn check(disk: Arc<dyn Disk>) -> Result<Report, OpenError> {
     let mut log = Log::load_read_only(&disk)?;
     let mut checker = Checker { disk: &*disk, report: Report::default() };
@@ -120,7 +120,10 @@ impl Checker<'_> {
     fn segments(&mut self, log: &Log) -> Result<(), OpenError> {
         for segment in log.store.catalog.iter() {
             let name = segment.name;
-            let bytes = self.read(&name.file())?.unwrap_or_default();
+            let bytes = match self.read(&name.file()) {
+                Err(OpenError::Io(error)) if is_reclaimed(&error) => continue,
+                bytes => bytes?.unwrap_or_default(),
+            };
             let scan = Scan::closed(name.salt, &bytes[..bytes.len().min(segment.size as usize)]);
             self.note(&name.file(), &bytes, scan.damage.into_iter().chain(Some(scan.end..segment.size)))?;
             self.report.segments += 1;
@@ -135,7 +138,11 @@ impl Checker<'_> {
             }
         }
         let tail = &log.store.tail;
-        if let Some(bytes) = self.read(&tail.name.file())? {
+        let bytes = match self.read(&tail.name.file()) {
+            Err(OpenError::Io(error)) if is_reclaimed(&error) => None,
+            bytes => bytes?,
+        };
+        if let Some(bytes) = bytes {
             let scan = Scan::synced_until(tail.name.salt, &bytes, tail.end);
             self.report.segments += 1;
             self.report.torn_bytes = scan.torn_bytes.into();

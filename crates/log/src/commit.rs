@@ -7,6 +7,7 @@ use crate::compact::{Compaction, Moved};
 use crate::format::{BLOCK, Entry, FRAME_BYTES, Salt};
 use crate::staged::Encoder;
 use crate::store::{Chunk, InFlight};
+use crate::withheld::Removal;
 use crate::write::{Plan, ROOM_FOR_SEAL, Seal, Snapshot, Writer};
 use crate::{Commit, Committed, Log};
 
@@ -84,7 +85,9 @@ impl Log {
         let finishes_seal = repairs || filled >= self.limits.segment / 4;
         let unwritten = self.store.files.unwritten.iter().filter(|_| seals || writer.is_sealing());
         let indexes = unwritten.map(|(name, file)| (*name, file.clone())).collect();
-        let removed = compaction.removed;
+        let Compaction { removed, removed_bytes, .. } = compaction;
+        let removal = Some(Removal { bytes: removed_bytes, freed: 0 })
+            .filter(|it| it.bytes > 0 && self.withheld.is_short);
         let next_room_from = if self.keeps_holes(&writer) { 2 * BLOCK } else { 0 };
         let plan = Plan {
             segment,
@@ -92,10 +95,12 @@ impl Log {
             bytes,
             zeros,
             next_room_from,
+            segment_size: self.limits.segment,
             seal,
             finishes_seal,
             indexes,
             removed,
+            removal,
             reserve,
             ahead,
         };
@@ -140,6 +145,8 @@ impl Log {
         let seals = wants_seal || u64::from(commit.end()) >= self.limits.segment && may_seal;
         let next_salt = seals.then(|| Salt(self.disk.random()));
         if let Some(salt) = next_salt {
+            // The file keeps its length, so the segment's size must account for the filler.
+            commit.pad_to(writer.tail.as_ref().and_then(|tail| tail.file.size().ok()).unwrap_or(0));
             [Entry::Sealed, Entry::Next(salt)].iter().for_each(|entry| commit.push(entry));
         }
         (commit.finish(), next_salt)
@@ -184,7 +191,10 @@ impl Log {
             self.store.files.unwritten.remove(&name);
         }
         self.store.files.in_flight = None;
-        let (mut writer, _) = *commit;
+        let (mut writer, plan) = *commit;
+        if let Some(removal) = plan.removal {
+            self.withheld.note(removal);
+        }
         if std::mem::take(&mut self.usage.free_is_stale) {
             writer.refresh_free();
         }

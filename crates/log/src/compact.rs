@@ -31,6 +31,8 @@ pub struct Moved {
 pub struct Compaction {
     pub moved: Vec<Moved>,
     pub removed: Vec<SegmentName>,
+    /// The size of those.
+    pub removed_bytes: u64,
 }
 
 enum Step {
@@ -124,6 +126,7 @@ impl Log {
         }
         self.store.remove(segment.name.number);
         compaction.removed.push(segment.name);
+        compaction.removed_bytes += u64::from(segment.size);
         Ok(compaction)
     }
 

@@ -35,6 +35,7 @@ mod spare;
 mod staged;
 mod store;
 mod table;
+mod withheld;
 mod witness;
 pub mod work;
 mod write;
@@ -47,7 +48,8 @@ use std::sync::Arc;
 pub use bad_blocks::{RETRY_PAUSE, read_past_bad_blocks};
 pub use check::{Damage, Loss, Report, check};
 pub use disk::{
-    Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, SimDisk, take_disk_turns,
+    Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, SimDisk, is_reclaimed,
+    take_disk_turns,
 };
 use format::{Entry, SegmentNo};
 pub use lease::Lease;
@@ -109,6 +111,7 @@ pub struct Log {
     writer: Option<write::Writer>,
     limits: room::Limits,
     usage: room::Usage,
+    withheld: withheld::Withheld,
     /// Opening needs no segment below this number, so those may be compacted.
     covered: SegmentNo,
     seal_soon: bool,

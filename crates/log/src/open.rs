@@ -31,9 +31,12 @@ enum Access {
 impl Log {
     /// Opens or creates the log. All that it then shows is durable.
     pub fn open(disk: Arc<dyn Disk>, budget: Option<u64>) -> Result<Self, OpenError> {
-        // A process that was killed may have left names unsynced.
-        disk.sync_names()?;
         let files = disk.list()?;
+        // A process that was killed may have left names unsynced, and a [cut](TailFile::cut), which no other sync may pass.
+        if let Some(newest) = segments_among(&files)?.values().next_back() {
+            disk.open(&newest.file())?.sync()?;
+        }
+        disk.sync_names()?;
         wait_for_proof_file(&*disk)?;
         let (mut log, mut checkpoint, tail_exists) =
             Self::load(&disk, &files, Limits::new(budget), Access::Write)?;
@@ -77,6 +80,14 @@ impl Log {
         let mut log = Self::load_read_only(&disk)?;
         log.drop_lost();
         Ok(log)
+    }
+
+    /// Has a log that is only read find its bytes in a newer snapshot, after the node has [taken back](crate::is_reclaimed) a
+    /// segment. It holds the same as before, and what the node has dropped since reads as damaged.
+    pub fn read_from(&mut self, disk: Arc<dyn Disk>) -> Result<(), OpenError> {
+        (self.store, self.failed) = (Self::load_read_only(&disk)?.store, Failed::default());
+        self.disk = disk;
+        Ok(())
     }
 
     /// Leaves the bytes of missing segments held, for the caller to count.
@@ -163,6 +174,7 @@ impl Log {
             writer: None,
             limits,
             usage: Usage::default(),
+            withheld: Default::default(),
             covered: checkpoint.covered(),
             seal_soon: false,
             is_condensing: false,
@@ -335,7 +347,7 @@ fn mend_last_commit(disk: &dyn Disk, name: SegmentName, bytes: &mut [u8]) -> io:
 fn scan_tail<'a>(salt: Salt, bytes: &'a [u8], proven: Proven, bad_blocks: &BadBlocks) -> Scan<'a> {
     let scan = Scan::synced_until(salt, bytes, proven.end);
     let written = scan.end + scan.torn_bytes;
-    // A seal cuts the filler off.
+    // Up to 0.8.0, a seal cut the filler off.
     let mut last_entries = scan.frames.last().into_iter().flat_map(|frame| Entry::decode_all(frame.body));
     let is_sealed = last_entries.any(|entry| matches!(entry, Entry::Next(_)));
     let filled = if is_sealed { 0 } else { proven.filled };

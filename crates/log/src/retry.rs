@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use crate::format::SegmentNo;
-use crate::{Log, RunNo};
+use crate::{Log, RunNo, is_reclaimed};
 
 /// In calls, so about four minutes.
 const LONGEST_CHECKPOINT_PAUSE: u32 = 512;
@@ -16,6 +16,7 @@ pub struct Failed {
     /// The segments that compaction passes over until then.
     pub segments: BTreeSet<SegmentNo>,
     error: Option<String>,
+    is_overtaken: bool,
     /// While the last seal has left no checkpoint: for how many calls that has been so.
     checkpoint_age: Option<u32>,
 }
@@ -36,6 +37,7 @@ impl Failed {
 
     pub fn note_read(&mut self, run: RunNo, error: &io::Error) {
         self.runs.insert(run);
+        self.is_overtaken |= is_reclaimed(error);
         self.error = Some(error.to_string());
     }
 }
@@ -50,6 +52,7 @@ impl Log {
         self.seal_soon |= store.files.retry(store.tail.name, |number| store.catalog.get(number).is_some());
         self.seal_soon |= self.failed.is_checkpoint_due();
         self.failed.segments.clear();
+        self.withheld.tick();
         if self.failed.runs.is_empty() && store.files.failing().next().is_none() {
             self.failed.error = None;
         }
@@ -64,6 +67,11 @@ impl Log {
     /// Whether a read of a run has failed, without damage, since the last [`retry`](Self::retry).
     pub fn has_failed_reads(&self, run: RunNo) -> bool {
         self.failed.runs.contains(&run)
+    }
+
+    /// Whether a read has failed that would not in [a newer snapshot](Self::read_from).
+    pub fn is_overtaken(&self) -> bool {
+        self.failed.is_overtaken
     }
 
     /// Why reads are failing, if they are.

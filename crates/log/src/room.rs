@@ -164,7 +164,10 @@ impl Log {
         self.usage.free = self.disk.free_space().map_or(self.usage.free, |free| free + self.usage.ahead);
         self.limits.follow(&self.usage);
         match &mut self.writer {
-            Some(writer) => writer.free = self.usage.free - self.usage.ahead,
+            Some(writer) => {
+                writer.free = self.usage.free - self.usage.ahead;
+                self.withheld.follow(self.usage.free.saturating_add(self.usage.files + self.usage.reserve));
+            }
             None => self.usage.free_is_stale = true,
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::format::{BLOCK, Entry, FRAME_BYTES, FrameWriter};
+use crate::format::{BLOCK, Entry, FRAME_BYTES, FrameWriter, in_blocks};
 use crate::store::{Chunk, Tail};
 use crate::{RunNo, intersect};
 
@@ -111,6 +111,14 @@ impl<'a> Encoder<'a> {
         let block = start.next_multiple_of(BLOCK as u32);
         self.push(&Entry::Zeros(&ZEROS[..(block - start) as usize + BLOCK as usize]));
         self.tail.zeros = Some(block);
+    }
+
+    /// Lengthens the commit until it reaches into the last block of a file of this `length`, with times that no data follows.
+    pub fn pad_to(&mut self, length: u64) {
+        while in_blocks(self.end()) < length {
+            self.push(&Entry::Time(u64::MAX));
+            self.wall_ms = None;
+        }
     }
 
     pub fn push(&mut self, entry: &Entry) {

@@ -419,7 +419,8 @@ impl Machine {
             Ok(Archived::Record { record, .. }) => Some(recorder::record(record)),
             _ => None,
         };
-        match Archive::open(self.team.clone(), self.me, self.storage.copy(), &kinds) {
+        let disk = self.storage.copy();
+        match Archive::open(self.team.clone(), self.me, move || Ok(disk.clone()), &kinds) {
             Ok(archive) => {
                 self.recorder.observe(now, Observation::Logged(self.me, archive.filter_map(record).collect()))
             }

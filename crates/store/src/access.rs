@@ -113,6 +113,17 @@ impl Store {
         self.log.commit_times(no, range)
     }
 
+    /// Has a store that is only read go on in a newer snapshot, if a read [needs that](rille_log::Log::is_overtaken). Returns whether one did.
+    pub fn follow_node(
+        &mut self,
+        newer: impl FnOnce() -> std::io::Result<std::sync::Arc<dyn rille_log::Disk>>,
+    ) -> Result<bool, rille_log::OpenError> {
+        if !self.log.is_overtaken() {
+            return Ok(false);
+        }
+        self.log.read_from(newer()?).map(|()| true)
+    }
+
     /// The bytes that the log takes on the disk.
     pub fn disk_used(&self) -> u64 {
         self.log.used()

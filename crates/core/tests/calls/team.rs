@@ -400,7 +400,10 @@ impl Script {
             Archived::Record { record, .. } => Some(record.payload.into()),
             Archived::Gap(_) | Archived::Deletion { .. } => None,
         };
-        Archive::open(team, NodeId(node as u8), disk, &[kind]).unwrap().map(payload).collect()
+        Archive::open(team, NodeId(node as u8), move || Ok(disk.clone()), &[kind])
+            .unwrap()
+            .map(payload)
+            .collect()
     }
 
     pub fn history(&mut self, node: usize, kind: TypeId) -> Vec<Option<Vec<u8>>> {

@@ -248,6 +248,18 @@ impl Disk for FsDisk {
         self.change(file, |path| fs::remove_file(path))
     }
 
+    fn reclaim(&self, file: &str) -> io::Result<()> {
+        let opened = self.change(file, |path| File::options().write(true).open(path));
+        self.remove(file)?;
+        // A snapshot that marks it from now on finds that it has gone, and starts over. One with another name is somebody's copy.
+        let opened = opened?;
+        if matches!(opened.try_lock(), Err(TryLockError::WouldBlock)) && opened.metadata()?.nlink() == 0 {
+            self.sync_names()?;
+            opened.set_len(0)?;
+        }
+        Ok(())
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         in_turn(|| self.directory.file.sync_all())?;
         self.directory.check_name()
@@ -356,6 +368,10 @@ impl DiskFile for FsFile {
     fn sync(&self) -> io::Result<()> {
         in_turn(|| self.file.sync_data())?;
         self.check_name()
+    }
+
+    fn mark_in_use(&self) {
+        self.file.try_lock_shared().ok();
     }
 
     fn forget_cache(&self) -> io::Result<()> {

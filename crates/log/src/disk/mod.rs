@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use fs::{FsDisk, HarmlessChange};
 pub use sim::{Archive, SimDisk};
-pub use snapshot::DiskSnapshot;
+pub use snapshot::{DiskSnapshot, is_reclaimed};
 pub use turns::take_disk_turns;
 
 /// A directory of files: real, or simulated.
@@ -29,6 +29,10 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// The same, and takes its room back from any [snapshot](DiskSnapshot) that has it open.
+    fn reclaim(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
     /// Makes every earlier create, rename and remove durable.
     fn sync_names(&self) -> io::Result<()>;
     /// Has the contents of one file and the times of another synced on another thread, within about a second if the disk
@@ -106,6 +110,8 @@ pub trait DiskFile: Send + Sync {
     /// Makes the contents durable. After an error, reads may go on showing bytes that never will be.
     /// It is an error too if the file no longer has the name that it was opened by.
     fn sync(&self) -> io::Result<()>;
+    /// Shows that a snapshot has it open, until it is closed.
+    fn mark_in_use(&self) {}
     /// Drops the cached copy of what has been synced, so that reads show what the medium holds.
     fn forget_cache(&self) -> io::Result<()>;
 }

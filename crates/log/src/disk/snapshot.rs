@@ -21,7 +21,13 @@ use crate::write::proven;
 const TRIES: usize = 1000;
 const PAUSE: Duration = Duration::from_millis(10);
 
-/// A [`Disk`] that cannot be changed, and does not change. Segments that the node removes keep their room until it is dropped.
+/// Whether a read of a snapshot has failed because the node has needed that segment's room. What it still held of that is in a newer snapshot.
+pub fn is_reclaimed(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::StaleNetworkFileHandle
+}
+
+/// A [`Disk`] that cannot be changed, and does not change. Segments that the node removes keep their room until it is dropped,
+/// unless the node is short of room: those [cannot be read any more](is_reclaimed).
 pub struct DiskSnapshot {
     source: Arc<dyn Disk>,
     files: BTreeMap<String, Arc<dyn DiskFile>>,
@@ -216,6 +222,7 @@ enum Fixed {
 
 impl Fixed {
     fn prefix(file: Arc<dyn DiskFile>, limit: u64) -> io::Result<Arc<dyn DiskFile>> {
+        file.mark_in_use();
         let size = file.size()?.min(limit);
         Ok(Arc::new(Self::Prefix(file, size)))
     }
@@ -237,7 +244,12 @@ impl DiskFile for Fixed {
         let Range { start, end } = position..position.saturating_add(buffer.len() as u64);
         match self {
             _ if end > self.size()? => return Err(ErrorKind::UnexpectedEof.into()),
-            Self::Prefix(file, _) => file.read_at(position, buffer)?,
+            Self::Prefix(file, _) => file.read_at(position, buffer).map_err(|error| match file.size() {
+                Ok(0) => {
+                    io::Error::new(ErrorKind::StaleNetworkFileHandle, "the node has needed a segment's room")
+                }
+                _ => error,
+            })?,
             Self::Bytes(bytes) => buffer.copy_from_slice(&bytes[start as usize..end as usize]),
         }
         Ok(())

@@ -18,6 +18,7 @@ pub use seal::Seal;
 pub use tail::{ROOM_FOR_SEAL, TailFile};
 
 use crate::format::{self, BLOCK, FIRST_FRAME, RESERVE, SYNCED, SegmentName};
+use crate::withheld::Removal;
 use crate::witness::Stamp;
 use crate::{Disk, DiskFile, Lease, spare};
 
@@ -56,6 +57,8 @@ pub struct Plan {
     pub zeros: Option<u64>,
     /// Where the room of a tail starts that a seal makes.
     pub next_room_from: u64,
+    /// The size at which a segment is sealed.
+    pub segment_size: u64,
     /// Given if the commit is its segment's last.
     pub seal: Option<Seal>,
     /// Whether to take all the steps that are left of a seal.
@@ -64,6 +67,8 @@ pub struct Plan {
     pub indexes: Vec<(SegmentName, Arc<Vec<u8>>)>,
     /// Segments that this commit declares removed.
     pub removed: Vec<SegmentName>,
+    /// Their size, if the log is [short of space](crate::Log::set_short_of_space). The commit adds what they have freed.
+    pub removal: Option<Removal>,
     /// The size that the reserve should have.
     pub reserve: u64,
     /// The room that the tail should have beyond its length.
@@ -123,16 +128,12 @@ impl Writer {
 
         // The commit is durable, and stays a success whatever follows. Upkeep that fails is tried again by the
         // next seal or the next open, and a disk that is broken for good fails the next commit.
-        for name in &plan.removed {
-            self.disk.remove(&name.file()).ok();
-            self.disk.remove(&name.index_file()).ok();
-        }
+        self.remove_segments(plan);
         for name in std::mem::take(&mut self.old_witnesses) {
             spare::recycle(&*self.disk, &name).ok();
         }
         if let Some(seal) = plan.seal.take() {
-            self.close_tail(plan);
-            self.seal = Some(seal);
+            self.seal = Some(seal.of(self.tail.take()));
         }
         let (was_sealing, mut indexed) = (self.is_sealing(), Vec::new());
         self.stepped = has_stepped || was_sealing && (may_step || creates_tail);
@@ -156,6 +157,17 @@ impl Writer {
             self.refresh_free();
         }
         Ok(indexed)
+    }
+
+    fn remove_segments(&self, plan: &mut Plan) {
+        let disk = &*self.disk;
+        let before = plan.removal.and_then(|_| disk.free_space().ok());
+        for name in &plan.removed {
+            if plan.removal.is_some() { disk.reclaim(&name.file()) } else { disk.remove(&name.file()) }.ok();
+            disk.remove(&name.index_file()).ok();
+        }
+        let freed = before.and_then(|before| Some(disk.free_space().ok()?.saturating_sub(before)));
+        plan.removal = plan.removal.zip(freed).map(|(removal, freed)| Removal { freed, ..removal });
     }
 
     pub fn refresh_free(&mut self) {
@@ -233,8 +245,11 @@ impl Writer {
         tail.write(plan.position.into(), &plan.bytes, plan.zeros)?;
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
         tail.size = tail.size.max(end);
-        if tail.size <= end + (ahead / 2).min(SMALL_COMMIT as u64) && plan.seal.is_none() {
-            tail.fill_to(end + ahead);
+        let least = (ahead / 2).min(SMALL_COMMIT as u64);
+        if tail.size <= end + least && plan.seal.is_none() {
+            // What the segment's last commit leaves of the filler is wasted.
+            let most = if end < plan.segment_size { plan.segment_size + least + 1 } else { u64::MAX };
+            tail.fill_to(most.min(end + ahead));
         }
         Ok(())
     }
@@ -264,12 +279,6 @@ impl Writer {
         let tail = self.tail.insert(TailFile::new(file, FIRST_FRAME.into(), capacity));
         tail.room_from = room.start;
         Ok(tail)
-    }
-
-    fn close_tail(&mut self, plan: &Plan) {
-        if let Some(sealed) = self.tail.take() {
-            sealed.file.truncate(u64::from(plan.position) + plan.bytes.len() as u64).ok();
-        }
     }
 }
 

@@ -1,9 +1,12 @@
 //! The work that follows a segment's last commit.
 //!
-//! It takes up to seven syncs, and on a busy disk a pose cannot wait for them all. So it is done in steps of at
+//! It takes up to eight syncs, and on a busy disk a pose cannot wait for them all. So it is done in steps of at
 //! most two, by the commits that follow. A crash between two steps leaves the next open more to replay.
 
-use super::{Plan, Snapshot, Writer, write_file};
+use std::sync::Arc;
+
+use super::{Plan, Snapshot, TailFile, Writer, write_file};
+use crate::DiskFile;
 use crate::format::SegmentName;
 
 /// A seal that has steps left.
@@ -11,6 +14,8 @@ pub struct Seal {
     next: SegmentName,
     snapshot: Snapshot,
     step: Step,
+    /// The sealed file, until it is durable that its room is free for others.
+    closed: Option<Arc<dyn DiskFile>>,
 }
 
 /// In order: a checkpoint may name only files that are durable.
@@ -24,7 +29,12 @@ enum Step {
 
 impl Seal {
     pub fn new(next: SegmentName, snapshot: Snapshot) -> Self {
-        Self { next, snapshot, step: Step::WriteIndexes }
+        Self { next, snapshot, step: Step::WriteIndexes, closed: None }
+    }
+
+    /// Closes the `tail`, whose last commit has been synced.
+    pub(super) fn of(self, tail: Option<TailFile>) -> Self {
+        Self { closed: tail.and_then(TailFile::close), ..self }
     }
 }
 
@@ -35,10 +45,11 @@ impl Writer {
 
     /// Takes the next step of the seal, if there is one. Adds to `indexed` the segments whose indexes it wrote.
     pub(super) fn advance_seal(&mut self, plan: &Plan, indexed: &mut Vec<SegmentName>) {
-        let Some(seal) = self.seal.take() else { return };
+        let Some(mut seal) = self.seal.take() else { return };
         let disk = &*self.disk.clone();
         let next_step = match seal.step {
             Step::WriteIndexes => {
+                seal.closed.take().map(|file| file.sync());
                 let indexes = plan.indexes.iter();
                 let written =
                     indexes.filter(|(name, bytes)| write_file(disk, &name.index_file(), bytes).is_ok());

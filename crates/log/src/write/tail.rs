@@ -36,6 +36,7 @@ impl TailFile {
     }
 
     /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
+    /// The file must be the next to be synced, since it [loses length](Self::close).
     pub fn cut(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
         file.truncate(end)?;
         Ok(Self::new(file, end, 0))
@@ -46,6 +47,15 @@ impl TailFile {
         let (size, capacity) = (file.size()?, file.capacity()?);
         file.write_at(end, &vec![FILLER; size.saturating_sub(end) as usize])?;
         Ok(Self { synced: (size, 0), ..Self::new(file, end, capacity) })
+    }
+
+    /// Gives back the room beyond its length. Returns the file if that is to be synced.
+    ///
+    /// The length stays. On ext4 without a journal a shorter one can reach the disk before the file's extents, and `e2fsck`
+    /// then clears the last of those, with the commits that it holds.
+    pub fn close(self) -> Option<Arc<dyn DiskFile>> {
+        let size = self.file.size().ok()?;
+        (self.file.capacity().ok()? > 0 && self.file.truncate(size).is_ok()).then_some(self.file)
     }
 
     /// The room that it has beyond its length.

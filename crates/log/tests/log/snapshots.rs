@@ -83,3 +83,37 @@ fn snapshots_beside_a_thread_that_seals_and_removes_segments_have_whole_commits(
     }
     writer.join().unwrap();
 }
+
+#[test]
+fn a_log_that_is_short_of_space_takes_removed_segments_back_from_snapshots() {
+    for is_short in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let snapshot = || {
+            Arc::new(DiskSnapshot::of_running(Arc::new(FsDisk::open_beside_node(&folder).unwrap())).unwrap())
+        };
+        let mut log = Log::open(Arc::new(FsDisk::open(&folder).unwrap()), SMALL_BUDGET).unwrap();
+        // Run 0 is pruned, and run 1 is moved.
+        for count in 0..50 {
+            log.insert(0, count * 4000, &[1; 4000]);
+            log.insert(1, count * 100, &[count as u8; 100]);
+            log.commit(0).unwrap();
+        }
+        let old = snapshot();
+        let mut reader = Log::open_read_only(old.clone()).unwrap();
+        log.set_short_of_space(is_short);
+        log.discard(0, 0..200_000);
+        (0..50).for_each(|_| log.commit(0).unwrap());
+
+        assert!(check(old).unwrap().is_clean());
+        let mut moved = Vec::new();
+        assert_eq!(reader.read(1, 0..5000, &mut moved).is_err(), is_short);
+        assert_eq!(reader.is_overtaken(), is_short);
+        if is_short {
+            reader.read_from(snapshot()).unwrap();
+            reader.read(1, 0..5000, &mut moved).unwrap();
+        }
+        assert_eq!(moved, Vec::from_iter((0..50).flat_map(|count| [count; 100])));
+        assert_eq!(reader.read(0, 0..4000, &mut Vec::new()).is_err(), is_short);
+        assert_eq!(reader.take_damaged(), Vec::from_iter(is_short.then_some(0)));
+    }
+}

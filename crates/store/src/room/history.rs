@@ -81,7 +81,7 @@ impl Store {
             match part {
                 0 => None,
                 _ if part == bytes => ends.insert(no, self[no].pruned.min(end)),
-                _ => ends.insert(no, self.record_end(no, end - part).min(end)),
+                _ => ends.insert(no, self.record_end(no, end.saturating_sub(part)).min(end)),
             };
         }
         ends

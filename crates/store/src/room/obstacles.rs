@@ -119,6 +119,13 @@ impl Store {
             debt(creditors & reachable).map(|debt| format!("{debt}, in range, and are freed as they arrive there.")),
             (unread > 0)
                 .then(|| format!("{unread} bytes are unread: delete named cursors that nobody reads.")),
+            (self.log.withheld() > 0).then(|| {
+                format!(
+                    "The file system has not freed {} bytes that this node has removed, so it keeps its other history: \
+                     delete any snapshot of that file system, and any hard links to the log.",
+                    self.log.withheld()
+                )
+            }),
             Some(match budget {
                 _ if self.log.lacks_files() => "The disk has no inodes left: delete other files.".into(),
                 Some(budget) => {

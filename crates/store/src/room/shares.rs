@@ -106,7 +106,7 @@ impl Store {
     /// Has compaction work for the room that writes need, and returns whether to prune too. `refused`: the largest write
     /// that has just been refused.
     ///
-    /// Without a budget, history is kept until it is in the way.
+    /// Without a budget, history is kept until it is in the way. It stays then too, while dropping it frees nothing.
     pub fn make_room(&mut self, refused: u64) -> bool {
         self.repay_overdraft();
         self.room.refused_bytes = refused;
@@ -118,8 +118,13 @@ impl Store {
         let stopped = self.schema.ids().filter(|kind| self.schema.is_bulk(*kind));
         let for_stopped = stopped.map(|kind| self.room_kept_from_type(kind) + refused).max().unwrap_or(0);
         self.log.want_room(for_files.max(self.room_kept_from(Class::Key) + refused).max(for_stopped));
-        self.room.to_free = self.lacking_headroom(refused).max(lacking);
-        self.room.to_free > 0
+        // Compaction follows pruning, and may remove a segment only when there is some room again.
+        let is_near = self.log.room() < self.room_kept_from(Class::Key) + 2 * self.headroom() + refused;
+        self.log.set_short_of_space(lacking > 0 || is_near && self.log.is_disk_the_limit());
+        let of_disk = self.lacking_headroom(refused).max(lacking);
+        let of_budget = if self.log.is_disk_the_limit() { 0 } else { self.lacking_headroom(refused) };
+        self.room.to_free = self.log.worth_dropping(of_disk).max(of_budget);
+        of_disk > 0
     }
 
     /// See [`Node::want_free_space`](rille_wire::Node::want_free_space).

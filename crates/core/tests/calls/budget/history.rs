@@ -106,3 +106,47 @@ fn a_writer_that_is_faster_than_pruning_is_not_refused() {
         (0..60).for_each(|_| drop(team.write(0, kind, "", &[1; 300_000])));
     }
 }
+
+/// A node without a budget whose disk is full of history, of which a snapshot of its file system has just been taken.
+fn full_and_frozen() -> (Script, usize) {
+    let mut team = super::on_disks_of(2, 96 << 20);
+    (0..8).for_each(|_| write_plenty(&mut team, 0, ALL));
+    team.run(10);
+    let before = kept(&mut team, 0, ALL);
+    assert!((1000..2000).contains(&before), "{before}");
+    team.disks[0].set_frozen(true);
+    (team, before)
+}
+
+/// Offers a record each second. Returns the last refusal, if that one was refused.
+fn offer(team: &mut Script, seconds: usize) -> Option<String> {
+    let mut offer_one = |_| {
+        team.run(1);
+        team.call_write(0, ALL, &[("", &[1; 50_000])]).err().map(|refusal| refusal.to_string())
+    };
+    (0..seconds).map(&mut offer_one).last().flatten()
+}
+
+#[test]
+fn history_stays_while_pruning_frees_nothing() {
+    let (mut team, before) = full_and_frozen();
+    let why = offer(&mut team, 400).unwrap();
+    let after = kept(&mut team, 0, ALL);
+    assert!(after > before * 3 / 4, "{after} of {before}");
+    assert!(why.contains("delete any snapshot"), "{why}");
+
+    team.disks[0].set_frozen(false);
+    assert_eq!(offer(&mut team, 2), None);
+    (0..2).for_each(|_| write_plenty(&mut team, 0, ALL));
+}
+
+#[test]
+fn pruning_goes_on_if_another_program_takes_the_room_that_comes_back() {
+    let (mut team, _) = full_and_frozen();
+    assert!(offer(&mut team, 200).is_some());
+    let used = team.disks[0].used();
+    team.disks[0].set_frozen(false);
+    team.disks[0].set_capacity(Some((96 << 20) - (used - team.disks[0].used())));
+    assert_eq!(offer(&mut team, 200), None);
+    (0..2).for_each(|_| write_plenty(&mut team, 0, ALL));
+}

@@ -11,6 +11,8 @@ use super::medium::{Medium, cut};
 pub const BLOCK: usize = 4096;
 /// The unit that a power cut leaves either old or new.
 const SECTOR: usize = 512;
+/// The most that the last extent of a file has.
+const EXTENT: u64 = 1 << 20;
 
 /// A cached block that may differ from the medium.
 struct Page {
@@ -41,6 +43,8 @@ pub struct SimFile {
     durable_size: u64,
     /// The lowest unsynced truncation. The medium's bytes from here on are hidden, but not yet gone.
     truncated_to: Option<u64>,
+    /// How many files its disk had synced by then.
+    pub truncated_at: u64,
     pages: BTreeMap<usize, Page>,
     /// Where reads fail, and for how much longer.
     pub unreadable: Vec<(Range<u64>, Duration)>,
@@ -162,7 +166,10 @@ impl SimFile {
     }
 
     /// Keeps none, some or all of the unsynced sectors, and the old size, the new one or one between.
-    pub fn crash(&mut self, random: &mut impl Rng) {
+    ///
+    /// Without a journal, the sync of another file can take an unsynced truncation's length along, and leave the list of extents.
+    /// The file system's check then clears the last extent. `file_syncs` is how many the disk has had.
+    pub fn crash(&mut self, random: &mut impl Rng, file_syncs: u64) {
         (self.modified, self.set_aside) = (self.durable_modified, self.durable_set_aside);
         self.hole = self.durable_hole.clone();
         if self.pages.is_empty() && self.truncated_to.is_none() && self.size == self.durable_size {
@@ -171,7 +178,9 @@ impl SimFile {
         let mut sizes = [self.durable_size, self.size];
         match self.truncated_to.take() {
             Some(size) if random.random() => {
-                self.medium.truncate(size);
+                let is_half_written = size < self.durable_size && self.truncated_at < file_syncs;
+                let cleared = if is_half_written { random.random_range(0..EXTENT) } else { 0 };
+                self.medium.truncate(size.saturating_sub(cleared));
                 sizes[0] = sizes[0].min(size);
             }
             Some(_) => sizes[1] = sizes[1].max(sizes[0]),

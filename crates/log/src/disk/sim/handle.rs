@@ -66,8 +66,9 @@ impl DiskFile for Handle {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        let _state = self.operate()?;
-        lock(&self.file).truncate(size);
+        let (state, mut file) = (self.operate()?, lock(&self.file));
+        file.truncate(size);
+        file.truncated_at = state.file_syncs;
         Ok(())
     }
 
@@ -104,6 +105,7 @@ impl DiskFile for Handle {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.operate()?;
         state.syncs += 1;
+        state.file_syncs += 1;
         if std::mem::take(&mut state.faults.fail_sync) {
             lock(&self.file).fail_sync(&mut state.random);
             return Err(io::Error::other("simulated fsync error"));

@@ -76,11 +76,15 @@ struct State {
     sets_aside: bool,
     fails_writes: bool,
     capacity: Option<u64>,
+    /// The files that a snapshot of the file system has, which keep their room when they are removed.
+    frozen: Vec<Arc<Mutex<SimFile>>>,
     most_files: Option<usize>,
     faults: Faults,
     random: Pcg64Mcg,
     device_bytes: u64,
     syncs: u64,
+    /// Those of a file's contents.
+    file_syncs: u64,
     read_bytes: u64,
     archive: Archive,
     archiving: Option<JoinHandle<()>>,
@@ -108,7 +112,12 @@ impl State {
     }
 
     fn used(&self) -> u64 {
-        self.names.values().map(|file| lock(file).capacity()).sum()
+        let is_removed = |file: &&Arc<_>| !self.names.values().any(|named| Arc::ptr_eq(named, file));
+        self.names
+            .values()
+            .chain(self.frozen.iter().filter(is_removed))
+            .map(|file| lock(file).capacity())
+            .sum()
     }
 
     fn free(&self) -> u64 {
@@ -171,11 +180,13 @@ impl SimDisk {
             sets_aside: false,
             fails_writes: false,
             capacity,
+            frozen: Vec::new(),
             most_files: None,
             faults: Faults::default(),
             random,
             device_bytes: 0,
             syncs: 0,
+            file_syncs: 0,
             read_bytes: 0,
             archive: archive.clone(),
             archiving: None,
@@ -195,7 +206,7 @@ impl SimDisk {
         }
         state.names = state.durable_names.clone();
         for file in state.names.values() {
-            lock(file).crash(&mut random);
+            lock(file).crash(&mut random, state.file_syncs);
         }
         state.boot += 1;
         state.faults = Faults { lying_sync: state.faults.lying_sync, ..Faults::default() };
@@ -242,6 +253,12 @@ impl SimDisk {
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         lock(&self.state).capacity = bytes;
+    }
+
+    /// Takes a snapshot of the file system, so that today's files keep their room when they are removed, or deletes that.
+    pub fn set_frozen(&self, is_frozen: bool) {
+        let state = &mut *lock(&self.state);
+        state.frozen = state.names.values().filter(|_| is_frozen).cloned().collect();
     }
 
     /// Limits the number of files.
