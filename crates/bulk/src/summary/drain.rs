@@ -14,7 +14,7 @@ use std::time::Duration;
 use rille_link::{AllLinks, Links};
 use rille_log::RunNo;
 use rille_store::Store;
-use rille_types::{NodeId, NodeSet, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rille_wire::Obstacle;
 use rille_wire::rate::Rate;
 
@@ -245,7 +245,9 @@ impl Bulk {
 fn routes_to(now: Time, store: &Store, links: &AllLinks, node: NodeId) -> BTreeMap<usize, DrainRoute> {
     let nearest = links.nearer_to(now, node).map(|relays| relays.iter().next().unwrap_or(node));
     let mut routes = BTreeMap::<_, DrainRoute>::new();
-    for kind in store.schema.team.type_ids().filter(|kind| !store.schema.has_deadline(*kind)) {
+    let is_sent_in_bulk =
+        |kind: &TypeId| !store.schema.has_deadline(*kind) && store.schema[*kind].policy != Policy::None;
+    for kind in store.schema.team.type_ids().filter(is_sent_in_bulk) {
         let route = route_of(store, links, kind, nearest, node);
         let shared = routes.entry(route.radio).or_insert_with(|| route.clone());
         shared.kinds.push(kind);
