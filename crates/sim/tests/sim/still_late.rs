@@ -1,145 +1,128 @@
-//! The README's known issues about time, each as a scenario in `late/`. A test here reports a fault that does not
-//! show, and passes: any change of a frame may hide a fault without curing it. Once it is cured, remove the scenario
-//! and its line in the known issues.
+//! The known issues about time, each as a scenario in `late/`. Once one is cured, remove the scenario and its line there.
 
-use std::io::Write;
 use std::ops::RangeInclusive;
 
-use rille_check::Promise;
 use rille_scenario::Scenario;
+
+use crate::open_case::OpenCase;
 
 /// Any change of a frame plays a case anew, so it has this many seeds in which to show its fault.
 const SEEDS: u64 = 6;
 
-fn expect_break(promise: Promise, name: &str) {
-    expect_break_within(1..=SEEDS, promise, "", name);
+fn expect_break(name: &str) {
+    expect_break_within(1..=SEEDS, name);
 }
 
-fn expect_break_within(seeds: RangeInclusive<u64>, promise: Promise, evidence: &str, name: &str) {
+fn expect_break_within(seeds: RangeInclusive<u64>, name: &str) {
     let path = format!("{}/tests/late/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    let mut scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap()).unwrap();
-    let is_shown = seeds.into_iter().any(|seed| {
-        scenario.seed = seed;
-        let violations = rille_sim::simulate(&scenario).unwrap().report.violations;
-        violations.iter().any(|it| it.promise == promise && it.evidence.contains(evidence))
-    });
-    if !is_shown {
-        #[expect(clippy::explicit_write, reason = "the harness hides what a passing test gives `eprintln!`")]
-        writeln!(std::io::stderr(), "warning: the open bug {name} did not show").unwrap();
-    }
+    OpenCase::read(path.as_ref()).play(seeds).unwrap();
 }
 
 #[test]
 fn an_accepted_flood_is_still_late() {
-    expect_break(Promise::P6, "accepted-flood-is-late");
+    expect_break("accepted-flood-is-late");
 }
 
 #[test]
 fn many_scattered_members_still_meet_late() {
-    expect_break(Promise::P6, "many-scattered-members");
+    expect_break("many-scattered-members");
 }
 
 #[test]
 fn a_faded_channel_is_still_late() {
-    expect_break(Promise::P6, "faded-channel-is-late");
+    expect_break("faded-channel-is-late");
 }
 
 #[test]
 fn hidden_nodes_with_jitter_are_still_late() {
-    expect_break(Promise::P6, "hidden-nodes-with-jitter");
+    expect_break("hidden-nodes-with-jitter");
 }
 
 #[test]
 fn a_large_team_that_meets_is_still_late() {
-    expect_break(Promise::P6, "large-team-meets");
+    expect_break("large-team-meets");
 }
 
 #[test]
 fn crowds_that_join_on_a_full_channel_are_still_late() {
-    expect_break(Promise::P6, "crowds-join-on-full-channel");
+    expect_break("crowds-join-on-full-channel");
 }
 
 #[test]
 fn a_crowd_that_becomes_hidden_is_still_late() {
-    expect_break(Promise::P6, "crowd-becomes-hidden");
+    expect_break("crowd-becomes-hidden");
 }
 
 #[test]
 fn loss_bursts_without_broadcast_are_still_late() {
-    expect_break(Promise::P6, "loss-bursts-without-broadcast");
+    expect_break("loss-bursts-without-broadcast");
 }
 
 #[test]
 fn a_slow_disk_is_still_late() {
-    expect_break(Promise::P6, "slow-disk");
+    expect_break("slow-disk");
 }
 
 #[test]
 fn a_large_record_is_still_late() {
-    expect_break(Promise::P6, "large-record-is-late");
+    expect_break("large-record-is-late");
 }
 
 #[test]
 fn claims_are_still_slow_in_a_large_team_on_a_slow_radio() {
-    expect_break(Promise::Service, "slow-claims-in-large-team");
+    expect_break("slow-claims-in-large-team");
 }
 
 #[test]
 fn a_claim_after_disk_faults_on_a_slow_radio_is_still_slow() {
     // One seed in six shows it.
-    expect_break_within(1..=60, Promise::Service, "has had no answer to", "slow-claim-after-disk-faults");
+    expect_break_within(1..=60, "slow-claim-after-disk-faults");
 }
 
 #[test]
 fn a_change_of_disk_faults_after_disk_faults_on_a_slow_radio_is_still_slow() {
-    let evidence = "has had no answer to Change";
-    expect_break_within(51005636..=51005636, Promise::Service, evidence, "slow-change-after-disk-faults");
+    expect_break_within(51005636..=51005636, "slow-change-after-disk-faults");
 }
 
 #[test]
 fn small_records_that_collide_without_broadcast_are_still_late() {
-    expect_break(Promise::P6, "small-records-collide-without-broadcast");
+    expect_break("small-records-collide-without-broadcast");
 }
 
 #[test]
 fn a_sudden_fall_of_the_rate_is_still_late() {
-    expect_break(Promise::P6, "sudden-fall-of-rate");
+    expect_break("sudden-fall-of-rate");
 }
 
 #[test]
 fn a_fall_of_all_fast_links_is_still_late() {
-    expect_break_within(1..=30, Promise::P6, "", "all-fast-links-fall");
+    expect_break_within(1..=30, "all-fast-links-fall");
 }
 
 #[test]
 fn pipes_on_a_full_line_are_still_late() {
-    expect_break_within(1..=16, Promise::P6, "", "pipes-on-a-full-line");
+    expect_break_within(1..=16, "pipes-on-a-full-line");
 }
 
 #[test]
 fn a_start_on_slow_unicast_is_still_late() {
-    expect_break(Promise::P6, "slow-unicast-starts-on-auto");
+    expect_break("slow-unicast-starts-on-auto");
 }
 
 /// These are known only under their own seeds. A change of frames may hide one without curing it.
 #[test]
 fn a_write_is_still_refused_with_air_to_spare() {
-    expect_break_within(61011283..=61011283, Promise::Service, "air to spare", "refused-with-air-to-spare");
+    expect_break_within(61011283..=61011283, "refused-with-air-to-spare");
 }
 
 #[test]
 fn a_write_is_still_refused_after_a_flood() {
-    expect_break_within(95004376..=95004376, Promise::Service, "air to spare", "refused-after-flood");
+    expect_break_within(95004376..=95004376, "refused-after-flood");
 }
 
 #[test]
 fn a_write_is_still_refused_beside_a_further_radio() {
-    expect_break_within(
-        91000366..=91000366,
-        Promise::Service,
-        "air to spare",
-        "refused-beside-further-radio",
-    );
+    expect_break_within(91000366..=91000366, "refused-beside-further-radio");
 }
 
 /// The swarm's test of this focus does not count these two seeds' late records. They may not become far more, and should be none.

@@ -1,13 +1,14 @@
 //! The swarm's first seeds, and the cases that have found bugs.
 
 use std::cell::RefCell;
-use std::io::Write;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use rille_check::Promise;
 use rille_scenario::Scenario;
 use rille_sim::Focus;
+
+use crate::open_case::OpenCase;
 
 /// How many tests share a list of cases, so that the test runner can spread it over its cores.
 const PARTS: usize = 16;
@@ -43,6 +44,11 @@ in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(F
 in_parts!(the_first_cases_with_a_keep_give_no_wrong_answer: assert_clean(Focus::Keep, 1..=12, 10));
 in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, 10));
 in_parts!(the_first_cases_of_crowds_give_no_wrong_answer: assert_clean(Focus::Crowds, 1..=16, 10));
+in_parts!(the_first_cases_with_guests_give_no_wrong_answer: assert_clean(Focus::Guests, 1..=16, 10));
+in_parts!(the_first_cases_of_many_hops_give_no_wrong_answer: assert_clean(Focus::Hops, 1..=16, 10));
+in_parts!(the_first_large_teams_give_no_wrong_answer: assert_clean(Focus::Large, 1..=4, 10));
+in_parts!(the_first_cases_with_detours_give_no_wrong_answer: assert_clean(Focus::Detours, 1..=16, 10));
+in_parts!(the_first_cases_with_prefixes_give_no_wrong_answer: assert_clean(Focus::Prefixes, 1..=48, 10));
 in_parts!(the_cases_that_found_bugs_give_no_wrong_answer: assert_files_clean());
 in_parts!(the_cases_of_open_bugs_are_expected_to_fail: expect_files_to_fail());
 
@@ -57,28 +63,12 @@ fn assert_files_clean(part: usize) {
     });
 }
 
-/// Each file starts with `# Shows: ` and words from its violation. One that does not show is reported, and fails nothing:
-/// any change of a frame may hide a fault without curing it. Once it is cured, move its file to `regressions`.
+/// Once a case is cured, move its file to `regressions`.
 fn expect_files_to_fail(part: usize) {
-    for path in files("open").into_iter().skip(part).step_by(PARTS) {
-        let (name, text) = (path.file_stem().unwrap().display(), std::fs::read_to_string(&path).unwrap());
-        let words = shown(&text).next().unwrap();
-        let is_shown = match rille_sim::play_case(&Scenario::parse(&text).unwrap()) {
-            Ok(outcome) => outcome.report.violations.iter().any(|it| it.to_string().contains(words)),
-            Err(error) => error.contains(words),
-        };
-        if !is_shown {
-            #[expect(
-                clippy::explicit_write,
-                reason = "the harness hides what a passing test gives `eprintln!`"
-            )]
-            writeln!(std::io::stderr(), "warning: the open bug {name} did not show").unwrap();
-        }
-    }
-}
-
-fn shown(case: &str) -> impl Iterator<Item = &str> {
-    case.lines().map_while(|line| line.strip_prefix("# Shows: "))
+    assert_none_fails(part, files("open"), |path| {
+        let case = OpenCase::read(&path);
+        case.play([case.scenario.seed]).err().unwrap_or_default()
+    });
 }
 
 fn files(folder: &str) -> Vec<PathBuf> {
@@ -95,15 +85,14 @@ fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, max_late:
     let (may_be_late, late) = (max_late > 0, RefCell::new(Vec::new()));
     assert_none_fails(part, seeds, |seed| {
         let open = files("open").into_iter().find(|path| path.ends_with(format!("{focus}-{seed}.toml")));
-        let open = open.map(|path| std::fs::read_to_string(path).unwrap());
+        let open = open.map(|path| OpenCase::read(&path));
         let is_wrong = |evidence: &String| {
-            !(may_be_late && evidence.starts_with("P6")
-                || open.iter().any(|case| shown(case).any(|words| evidence.contains(words))))
+            !(may_be_late && evidence.starts_with("P6") || open.iter().any(|case| case.is_known(evidence)))
         };
         let wrong = match rille_sim::play_case(&Scenario::parse(&rille_sim::swarm_case(focus, seed)).unwrap())
         {
             Ok(outcome) => {
-                let is_known = open.iter().any(|case| shown(case).any(|words| words == "P6"));
+                let is_known = open.iter().any(|case| case.is_known("P6"));
                 let count = outcome
                     .report
                     .violations_by_promise
