@@ -29,7 +29,7 @@ A node tells each neighbour where it hears the teammates that the neighbour does
 
 The simulator has no addresses, so it sends none of these, and its reports do not include their cost: at most four lines of 9 bytes, or 21 for IPv6, to a neighbour in 2 s or more.
 
-**Not built.** Sightings are not saved, so unlisted robots that restart while every listed node is off do not find each other.
+**Not built** at first: saving the sightings, which [paths](paths.md) has added.
 A record for several nodes behind one slow hop still crosses it for each.
 
 ## An independent reading

@@ -14,6 +14,10 @@ const START_TIME: Duration = Duration::from_secs(10);
 
 /// Has every write that was saved before the call. A stopped node cannot start until it is dropped.
 pub fn log(dir: &NodeDir) -> Result<Arc<dyn Disk>> {
+    // A running node lets go of its log while it takes up a revision.
+    if rille_daemon::is_running(dir) {
+        return Ok(Arc::new(snapshot(dir)?));
+    }
     Ok(match lock(dir)? {
         Some(locked) => Arc::new(locked),
         None => Arc::new(of_running(dir)?),

@@ -27,6 +27,8 @@ pub enum Section {
     Recalls = b'(',
     /// `node/commands`.
     Commands = b'%',
+    /// `node/sightings`.
+    Sources = b'8',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/floors`.

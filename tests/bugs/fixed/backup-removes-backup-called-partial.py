@@ -6,8 +6,9 @@ A real draft, which a killed backup has left, must still be replaced. With --con
 import os
 import subprocess
 
-import lab
 import rille
+
+import lab
 
 node = lab.team(2)[0].start()
 rille.Client(node.dir).write("finding", "k", b"basalt")

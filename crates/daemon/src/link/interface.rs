@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::Path;
 use std::task::{Context, Poll};
 use std::{fs, io};
 
@@ -10,7 +9,7 @@ use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::{InterfaceFlags, if_indextoname, if_nametoindex};
 use rille_types::Time;
 
-use super::route::Route;
+use super::route::{Path, Route};
 use super::socket::{self, Datagram, RadioSocket};
 use super::source::Sources;
 use crate::clock::Clock;
@@ -74,7 +73,11 @@ impl Interface {
     /// Takes a waiting datagram that is not this node's own.
     pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Datagram)> {
         loop {
-            let datagram = self.socket.as_mut()?.receive(buffer).ok()?;
+            let mut datagram = self.socket.as_mut()?.receive(buffer).ok()?;
+            // The socket is tied to the interface, whose index does not outlast a replugging.
+            if let (SocketAddr::V6(source), Some(_)) = (&mut datagram.source, &self.name) {
+                source.set_scope_id(0);
+            }
             match self.echoes.iter().position(|end| buffer[..datagram.length].ends_with(end)) {
                 Some(place) => drop(self.echoes.drain(..=place)),
                 None if self.sources.handle(&buffer[..datagram.length], datagram.source.ip()) => {}
@@ -83,15 +86,23 @@ impl Interface {
         }
     }
 
+    /// The address from which a frame leaves for `to` if any will do, unless the host's choice is as good.
+    pub fn source_for(&self, route: &Route, to: SocketAddr) -> Option<IpAddr> {
+        let source = match route.is_unicast() {
+            true => self.sources.to_try(route.listed_address()),
+            false => self.sources.unshared(),
+        };
+        source.filter(|_| to.is_ipv4()).map(IpAddr::V4)
+    }
+
+    /// The host's choice, if it has a route.
+    pub fn host_source(&self, route: &Route, to: SocketAddr) -> Option<IpAddr> {
+        socket::host_source(route, self.name.as_deref(), to).ok()
+    }
+
     /// Sends without waiting. During an outage there is no outcome.
-    pub fn send(
-        &mut self,
-        now: Time,
-        route: &Route,
-        datagram: &[u8],
-        to: SocketAddr,
-    ) -> Option<io::Result<()>> {
-        let socket = self.socket.as_ref().filter(|_| self.outage.is_none())?;
+    pub fn send(&mut self, now: Time, route: &Route, datagram: &[u8], path: Path) -> Option<io::Result<()>> {
+        let (socket, to) = (self.socket.as_ref().filter(|_| self.outage.is_none())?, path.address);
         if route.echoes(to) {
             if self.echoes.len() == ECHOES_KEPT {
                 self.echoes.pop_front();
@@ -99,10 +110,14 @@ impl Interface {
             self.echoes.extend(datagram.last_chunk());
             if let Some((list, sources)) = self.sources.poll_list(now) {
                 // The frame's outcome tells of any trouble.
-                sources.into_iter().for_each(|source| drop(socket.send(&list, Some(source), to)));
+                sources.into_iter().for_each(|source| drop(socket.send(&list, Some(source.into()), to)));
             }
         }
-        Some(socket.send(datagram, self.sources.chosen(route.listed_address()).filter(|_| to.is_ipv4()), to))
+        Some(socket.send(datagram, path.source, to).or_else(|error| match path.source {
+            // The host may have lost that address.
+            Some(_) if error.kind() != io::ErrorKind::WouldBlock => socket.send(datagram, None, to),
+            _ => Err(error),
+        }))
     }
 
     /// The largest packet that the host would send to `destination`.
@@ -172,7 +187,7 @@ fn look_up(name: &str, route: &Route) -> Result<(u32, Vec<Ipv4Addr>), String> {
 
 /// The bridge or bond of which an interface is a port. One whose master is a VRF works by itself.
 fn master(name: &str) -> Option<String> {
-    let device = Path::new("/sys/class/net").join(name);
+    let device = std::path::Path::new("/sys/class/net").join(name);
     let master = fs::read_link(device.join("master")).ok()?;
     let is_port = ["brport", "bonding_slave"].iter().any(|sign| device.join(sign).exists());
     Some(master.file_name().filter(|_| is_port)?.to_string_lossy().into_owned())

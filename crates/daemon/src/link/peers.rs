@@ -1,7 +1,10 @@
 //! Where a unicast peer is: at its listed address, where a teammate hears it, or wherever its frames come from.
 //!
-//! Invariants: only a fresh frame moves a peer. Any other frame may be a recording, so it earns its source a few
-//! copies, which is enough to start a session there, and takes nothing from the peer's known address.
+//! Invariants:
+//! - Only a fresh frame moves a peer. Any other frame may be a recording, so it earns its source a few copies, which is
+//!   enough to start a session there, and takes nothing from the peer's known address.
+//! - Frames keep to one path only while the peer is known to hear them. Otherwise each other path has its turn.
+//! - They go back the way that the peer's came, from the address that those came to. So once one has found a path, both ends use it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,8 +15,7 @@ use rille_types::{Address, Host, Time};
 use super::names::HostName;
 use super::route::Path;
 
-/// A peer that has been silent for this long may have gone back to its listed address. A node that runs is heard
-/// far more often.
+/// A peer that has been silent for this long is probably away, so each frame tries only one of its addresses.
 const SILENCE: Duration = Duration::from_secs(10);
 /// After this silence the interface on which it was last heard may have failed, which the host does not always know. Most of a
 /// record's deadline is then left for the others.
@@ -30,9 +32,15 @@ pub struct Peer {
     pub sighted: Option<SocketAddr>,
     /// Where its last fresh frame came from, and when.
     proved: Option<(Path, Time)>,
+    /// The same for the interface before, and when it moved.
+    left: Option<(Path, Time)>,
+    /// Whether it had only just moved then. It goes to and fro if the faster interface works only one way.
+    wavers: bool,
+    /// Whether it is heard, and says that it hears this node.
+    pub is_linked: bool,
     /// Where its last frame without a session came from, and the copies that are left to send there.
     unproved: Option<(Path, u8)>,
-    /// Counts its frames, since a silent peer is tried at each of its addresses in turn.
+    /// Counts its frames, since a peer without a link is tried at each of its addresses in turn.
     turn: usize,
 }
 
@@ -47,10 +55,9 @@ impl Peer {
 
     /// Keeps up with what its name stands for. Returns whether the name's problem has changed.
     pub fn follow_name(&mut self, now: Time) -> bool {
-        let is_silent = self.proved.is_none_or(|(_, heard)| now - heard >= SILENCE);
         let Some(name) = &mut self.name else { return false };
         let problem = name.problem();
-        if let Some(found) = name.poll(now, is_silent) {
+        if let Some(found) = name.poll(now, !self.is_linked) {
             self.listed = found;
         }
         name.problem() != problem
@@ -67,20 +74,30 @@ impl Peer {
         self.listed.iter().copied().chain(self.sighted.filter(|sighted| !self.listed.contains(sighted)))
     }
 
-    pub fn heard(&mut self, now: Time, sender: Sender, source: Path) {
+    pub fn heard(&mut self, now: Time, sender: Sender, path: Path) {
         match sender {
-            Sender::Fresh(_) => (self.proved, self.unproved) = (Some((source, now)), None),
-            Sender::Unproved(_) => self.unproved = Some((source, UNPROVED_COPIES)),
+            Sender::Fresh(_) => {
+                if let Some((before, _)) = self.proved.filter(|(it, _)| it.interface != path.interface) {
+                    self.wavers = self.left.is_some_and(|(_, moved)| now - moved < SILENCE);
+                    self.left = Some((before, now));
+                }
+                (self.proved, self.unproved) = (Some((path, now)), None);
+            }
+            Sender::Unproved(_) => self.unproved = Some((path, UNPROVED_COPIES)),
         }
     }
 
     /// Where the next frame goes. Its listed address may be behind any of the node's `interfaces`.
     pub fn paths(&mut self, now: Time, interfaces: usize) -> Vec<Path> {
         self.turn = self.turn.wrapping_add(1);
-        let tries_listed = self.turn % 2 == 1 && self.tried().next().is_some();
         let mut paths = match self.proved {
-            Some((path, heard)) if now - heard < SILENCE || !tries_listed => vec![path],
-            Some(_) => self.listed_paths(self.turn / 2, interfaces),
+            Some((path, _)) if self.is_linked => vec![path],
+            Some((path, heard)) if now - heard < SILENCE => {
+                let others = self.other_paths(path, self.turn, interfaces).into_iter();
+                std::iter::once(path).chain(others.filter(|other| *other != path)).collect()
+            }
+            Some((path, _)) if self.turn.is_multiple_of(2) => vec![path],
+            Some((path, _)) => self.other_paths(path, self.turn / 2, interfaces),
             None => self.listed_paths(self.turn, interfaces),
         };
         if let Some((path, copies @ 1..)) = &mut self.unproved {
@@ -92,13 +109,28 @@ impl Peer {
         paths
     }
 
-    /// The same, and unless it has just been heard, its listed address on every interface that this leaves out.
-    pub fn paths_with_spares(&mut self, now: Time, interfaces: usize) -> Vec<Path> {
+    /// What to try in this `turn` beside the `used` path: a listed address, or the same one from another source.
+    fn other_paths(&self, used: Path, turn: usize, interfaces: usize) -> Vec<Path> {
+        let listed = self.tried().count();
+        let tries_source = listed == 0 || used.source.is_some() && self.tried().all(|it| it != used.address);
+        match turn % (listed + usize::from(tries_source)) {
+            place if place < listed => self.listed_paths(place, interfaces),
+            _ => vec![Path { source: None, ..used }],
+        }
+    }
+
+    /// The same, and a path on every interface that this leaves out, unless the one in use has just shown that it works. A
+    /// frame that `has_bulk` may be one of more than another interface can carry.
+    pub fn paths_with_spares(&mut self, now: Time, interfaces: usize, has_bulk: bool) -> Vec<Path> {
         let mut paths = self.paths(now, interfaces);
-        if let Some((used, _)) = self.proved.filter(|(_, heard)| now - *heard >= DOUBT) {
-            let mut spares = self.listed_paths(self.turn, interfaces);
-            spares.retain(|spare| spare.interface != used.interface && !paths.contains(spare));
-            paths.extend(spares);
+        let left = self.left.filter(|(_, moved)| now - *moved < SILENCE).map(|(path, _)| path);
+        let is_in_doubt = |heard| now - heard >= DOUBT || left.is_some() && self.wavers && !has_bulk;
+        if let Some((used, _)) = self.proved.filter(|(_, heard)| is_in_doubt(*heard)) {
+            for spare in left.into_iter().chain(self.listed_paths(self.turn, interfaces)) {
+                if spare.interface != used.interface && paths.iter().all(|it| !it.leads_like(spare)) {
+                    paths.push(spare);
+                }
+            }
         }
         paths
     }
@@ -106,12 +138,14 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_pcg::Pcg64Mcg;
     use rille_types::NodeId;
 
     use super::*;
 
     fn path(host: u8) -> Path {
-        Path { interface: 0, address: ([192, 0, 2, host], 1).into() }
+        Path { interface: 0, address: ([192, 0, 2, host], 1).into(), source: None }
     }
 
     /// The hosts that each of the next four frames goes to.
@@ -123,7 +157,10 @@ mod tests {
     fn a_peer_that_moved_is_followed_and_when_silent_is_tried_at_both_addresses() {
         let mut peer = Peer::new(&path(2).address.into());
         peer.heard(Time::ZERO, Sender::Fresh(NodeId(1)), path(9));
+        peer.is_linked = true;
         assert_eq!(next_four(&mut peer, Time::ZERO), [[path(9)]; 4]);
+        peer.is_linked = false;
+        assert_eq!(next_four(&mut peer, Time::ZERO), [[path(9), path(2)]; 4]);
         assert_eq!(next_four(&mut peer, Time::ZERO + SILENCE), [2, 9, 2, 9].map(|host| [path(host)]));
     }
 
@@ -133,5 +170,51 @@ mod tests {
         peer.heard(Time::ZERO, Sender::Unproved(NodeId(1)), path(9));
         let both = vec![path(2), path(9)];
         assert_eq!(next_four(&mut peer, Time::ZERO), [both.clone(), both.clone(), both, vec![path(2)]]);
+    }
+
+    /// Two hosts with two addresses on each of two interfaces, whose paths come and go. Each lists the other's first address.
+    #[test]
+    fn two_nodes_meet_and_stay_linked_whenever_a_listed_address_works_both_ways() {
+        const STEP: Duration = Duration::from_millis(50);
+        let own = |node: usize, place: usize| path((10 * node + place) as u8).address;
+        for seed in 0..300 {
+            let mut random = Pcg64Mcg::seed_from_u64(seed);
+            let mut peers = [1, 0].map(|other| Peer::new(&own(other, 0).into()));
+            let (mut now, mut heard) = (Time::ZERO, [Time::ZERO; 2]);
+            for phase in 0..5 {
+                // By interface, sender, its address and the receiver's.
+                let mut works: [[[[bool; 2]; 2]; 2]; 2] = random.random();
+                let sound = random.random_range(0..2);
+                (works[sound][0][0][0], works[sound][1][0][0]) = (true, true);
+                for step in 0..400 {
+                    now += STEP;
+                    for (from, to) in [(0, 1), (1, 0)] {
+                        let arrival =
+                            peers[from].paths_with_spares(now, 2, false).into_iter().find_map(|path| {
+                                let place = |node, ip| usize::from(own(node, 1).ip() == ip);
+                                let source = path
+                                    .source
+                                    .map_or_else(|| random.random_range(0..2), |ip| place(from, ip));
+                                let back = Path {
+                                    address: own(from, source),
+                                    source: Some(path.address.ip()),
+                                    ..path
+                                };
+                                works[path.interface][from][source][place(to, path.address.ip())]
+                                    .then_some(back)
+                            });
+                        if let Some(back) = arrival {
+                            peers[to].heard(now, Sender::Fresh(NodeId(0)), back);
+                            heard[to] = now;
+                        }
+                        let is_heard = |node: usize| now - heard[node] < 10 * STEP;
+                        peers[to].is_linked = is_heard(to)
+                            && (arrival.is_none() && peers[to].is_linked
+                                || arrival.is_some() && is_heard(from));
+                        assert!(step < 100 || peers[to].is_linked, "seed {seed}, phase {phase}, step {step}");
+                    }
+                }
+            }
+        }
     }
 }

@@ -36,6 +36,8 @@ pub struct RadioLink {
     send_errors: SendErrors,
     rejections: Rejections,
     problems_changed: bool,
+    /// Until it has asked the node where the last boot heard the peers.
+    is_new: bool,
     buffer: Box<[u8; DATAGRAM_BYTES]>,
 }
 
@@ -51,6 +53,7 @@ impl RadioLink {
             send_errors: SendErrors::default(),
             rejections: Rejections::default(),
             problems_changed: true,
+            is_new: true,
             buffer: Box::new([0; DATAGRAM_BYTES]),
         }
     }
@@ -93,19 +96,22 @@ impl Carrier for RadioLink {
     fn receive(&mut self, node: &mut Node) -> bool {
         let route = &mut self.route;
         self.problems_changed |= route.forget_names(node.retired());
+        if route.is_unicast() && std::mem::take(&mut self.is_new) {
+            node.saved_sources(route.radio).for_each(|(teammate, address)| route.remember(teammate, address));
+        }
         let mut received = false;
         for (index, interface) in self.interfaces.iter_mut().enumerate() {
             let Some((frame, datagram)) = interface.receive(&mut self.buffer[..]) else { continue };
-            let Datagram { source, arrived, read: now, .. } = datagram;
+            let Datagram { source, destination, arrived, read: now, .. } = datagram;
             received = true;
             if !route.accepts(source) {
                 continue;
             }
             let rejected_before = node.counters().frames_rejected;
             if let Some(sender) = node.handle_queued_frame(now, arrived, route.radio, frame) {
-                route.heard(now, sender, Path { interface: index, address: source });
+                route.heard(now, sender, Path { interface: index, address: source, source: destination });
                 if let (Sender::Fresh(from), true) = (sender, route.is_unicast()) {
-                    node.note_source(route.radio, from, source);
+                    node.note_source(now, route.radio, from, source);
                     for (teammate, address) in node.take_sightings(route.radio) {
                         route.sighted(teammate, address, source);
                     }
@@ -114,17 +120,26 @@ impl Carrier for RadioLink {
                 self.problems_changed |= self.rejections.note(now, source.ip());
             }
         }
+        route.set_linked(node.neighbours_on(route.radio));
         received
     }
 
     fn send(&mut self, now: Time, transmit: &Transmit) {
         let route = &mut self.route;
         let datagram = route.datagram(transmit);
-        for path in route.paths(now, transmit.to) {
+        let mut used = Vec::<Path>::new();
+        for mut path in route.paths(now, transmit.to, transmit.bytes.bulk > 0) {
             let interface = &mut self.interfaces[path.interface];
-            let Some(outcome) = interface.send(now, route, &datagram, path.address) else { continue };
+            path.source = path.source.or_else(|| interface.source_for(route, path.address));
+            // Most hosts have only one source for an address, so trying any is nothing new.
+            let source = |path: Path| path.source.or_else(|| interface.host_source(route, path.address));
+            if used.iter().any(|earlier| earlier.leads_like(path) && source(*earlier) == source(path)) {
+                continue;
+            }
+            used.push(path);
+            let Some(outcome) = interface.send(now, route, &datagram, path) else { continue };
             let path_mtu = || interface.path_mtu(route, path.address);
-            if self.send_errors.note(now, path, datagram.len(), outcome, path_mtu) {
+            if self.send_errors.note(now, Path { source: None, ..path }, datagram.len(), outcome, path_mtu) {
                 self.problems_changed = true;
                 // The interface may explain it.
                 self.next_look = now;

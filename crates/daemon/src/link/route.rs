@@ -17,11 +17,18 @@ use super::socket::has_route;
 pub struct Path {
     pub interface: usize,
     pub address: SocketAddr,
+    /// The node's own address on it, unless any will do.
+    pub source: Option<IpAddr>,
 }
 
 impl Path {
     pub fn on_each(interfaces: usize, address: SocketAddr) -> Vec<Self> {
-        (0..interfaces).map(|interface| Self { interface, address }).collect()
+        (0..interfaces).map(|interface| Self { interface, address, source: None }).collect()
+    }
+
+    /// Whether the two differ in their source at most.
+    pub fn leads_like(self, other: Self) -> bool {
+        (self.interface, self.address) == (other.interface, other.address)
     }
 }
 
@@ -34,6 +41,7 @@ pub struct Route {
     has_direct: bool,
     /// The teammates that are listed, or have been heard or sighted.
     peers: BTreeMap<NodeId, Peer>,
+    linked: NodeSet,
 }
 
 impl Route {
@@ -45,7 +53,7 @@ impl Route {
             }
             _ => BTreeMap::new(),
         };
-        Self { transport, me, radio, has_direct, peers }
+        Self { transport, me, radio, has_direct, peers, linked: NodeSet::EMPTY }
     }
 
     /// The name of each interface. If the transport names none, there is one without a name.
@@ -138,6 +146,14 @@ impl Route {
         }
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.heard(now, sender, source);
+            peer.is_linked = self.linked.contains(node);
+        }
+    }
+
+    /// Takes the teammates that are heard, and say that they hear this node.
+    pub fn set_linked(&mut self, linked: NodeSet) {
+        if std::mem::replace(&mut self.linked, linked) != linked {
+            self.peers.iter_mut().for_each(|(node, peer)| peer.is_linked = linked.contains(*node));
         }
     }
 
@@ -156,6 +172,11 @@ impl Route {
         }
     }
 
+    /// Notes where the last boot has heard `node`.
+    pub fn remember(&mut self, node: NodeId, address: SocketAddr) {
+        self.peers.entry(node).or_default().sighted = Some(address);
+    }
+
     pub fn datagram<'a>(&self, transmit: &'a Transmit) -> Cow<'a, [u8]> {
         match self.transport {
             Transport::Emulated { .. } => {
@@ -167,7 +188,7 @@ impl Route {
     }
 
     /// Where the next frame goes, which is for one node or for all.
-    pub fn paths(&mut self, now: Time, to: Option<NodeId>) -> Vec<Path> {
+    pub fn paths(&mut self, now: Time, to: Option<NodeId>, has_bulk: bool) -> Vec<Path> {
         let interfaces = self.named_interfaces().len().max(1);
         match &self.transport {
             Transport::Shared { destination, .. } => match to.and_then(|to| self.peers.get_mut(&to)) {
@@ -178,7 +199,7 @@ impl Route {
             Transport::Serial { .. } => unreachable!("a serial line has no route"),
             Transport::Unicast { .. } => {
                 let peers = self.peers.iter_mut().filter(|(node, _)| to.is_none_or(|to| **node == to));
-                peers.flat_map(|(_, peer)| peer.paths_with_spares(now, interfaces)).collect()
+                peers.flat_map(|(_, peer)| peer.paths_with_spares(now, interfaces, has_bulk)).collect()
             }
         }
     }
@@ -207,11 +228,12 @@ mod tests {
             0,
             false,
         );
-        let path = |interface, node: usize| Path { interface, address: addresses[node] };
-        assert_eq!(route.paths(Time::ZERO, None), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);
+        let path = |interface, node: usize| Path { interface, address: addresses[node], source: None };
+        assert_eq!(route.paths(Time::ZERO, None, false), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);
 
         route.heard(Time::ZERO, Sender::Fresh(NodeId(2)), path(1, 2));
-        assert_eq!(route.paths(Time::ZERO, Some(NodeId(2))), [path(1, 2)]);
-        assert_eq!(route.paths(Time(100_000), Some(NodeId(2))), [path(1, 2), path(0, 2)]);
+        route.set_linked(NodeSet::of(NodeId(2)));
+        assert_eq!(route.paths(Time::ZERO, Some(NodeId(2)), false), [path(1, 2)]);
+        assert_eq!(route.paths(Time(100_000), Some(NodeId(2)), false), [path(1, 2), path(0, 2)]);
     }
 }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll};
 
-use nix::libc::{in_addr, in_pktinfo};
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt, sockopt,
 };
@@ -35,7 +35,7 @@ pub struct RadioSocket {
     clock: Clock,
     steps: Steps,
     arrivals: Arrivals,
-    /// Room for a datagram's timestamp.
+    /// Room for a datagram's timestamp and destination.
     control: Vec<u8>,
 }
 
@@ -43,6 +43,8 @@ pub struct RadioSocket {
 pub struct Datagram {
     pub length: usize,
     pub source: SocketAddr,
+    /// With unicast, the address that it came to.
+    pub destination: Option<IpAddr>,
     /// When the host got it, or later.
     pub arrived: Time,
     /// When the node did.
@@ -55,7 +57,7 @@ impl RadioSocket {
         let (steps, arrivals) = (Steps::watch()?, Arrivals::since(clock.instant()));
         let socket = bound(route, interface)?;
         let watched = pipe::Receiver::from_owned_fd_unchecked(socket.try_clone()?.into())?;
-        Ok(Self { socket, watched, clock, steps, arrivals, control: nix::cmsg_space!(TimeVal) })
+        Ok(Self { socket, watched, clock, steps, arrivals, control: nix::cmsg_space!(TimeVal, in6_pktinfo) })
     }
 
     /// Ready when a datagram may be waiting.
@@ -72,35 +74,45 @@ impl RadioSocket {
                 recvmsg::<SockaddrStorage>(socket.as_raw_fd(), parts, Some(control), MsgFlags::empty())
                     .inspect_err(|_| *arrivals = Arrivals::since(before))?;
             let now = clock.instant();
-            // The kernel rounds its stamp down.
-            let arrived = match message.cmsgs()?.next() {
-                Some(ControlMessageOwned::ScmTimestamp(stamp)) => {
-                    arrivals.of(stamp.num_microseconds() + 1, now, steps.take())
+            let (mut arrived, mut destination) = (now.time, None);
+            for fact in message.cmsgs()? {
+                match fact {
+                    // The kernel rounds its stamp down.
+                    ControlMessageOwned::ScmTimestamp(stamp) => {
+                        arrived = arrivals.of(stamp.num_microseconds() + 1, now, steps.take())
+                    }
+                    ControlMessageOwned::Ipv4PacketInfo(info) => {
+                        destination = Some(IpAddr::from(info.ipi_addr.s_addr.to_ne_bytes()))
+                    }
+                    ControlMessageOwned::Ipv6PacketInfo(info) => {
+                        destination = Some(IpAddr::from(info.ipi6_addr.s6_addr).to_canonical())
+                    }
+                    _ => {}
                 }
-                _ => now.time,
-            };
+            }
             let source = message.address.and_then(ip_address).ok_or(io::ErrorKind::InvalidData)?;
-            Ok(Datagram { length: message.bytes, source, arrived, read: now.time })
+            Ok(Datagram { length: message.bytes, source, destination, arrived, read: now.time })
         })
     }
 
     /// Sends without waiting. Without a `source`, the host chooses one.
-    pub fn send(&self, datagram: &[u8], source: Option<Ipv4Addr>, destination: SocketAddr) -> io::Result<()> {
-        let address = |address: Ipv4Addr| in_addr { s_addr: u32::from_ne_bytes(address.octets()) };
-        let info = source.map(|source| in_pktinfo {
-            ipi_ifindex: 0,
-            ipi_spec_dst: address(source),
-            ipi_addr: address(Ipv4Addr::UNSPECIFIED),
-        });
-        let (control, to) =
-            (info.as_ref().map(ControlMessage::Ipv4PacketInfo), SockaddrStorage::from(destination));
-        sendmsg(
-            self.socket.as_raw_fd(),
-            &[IoSlice::new(datagram)],
-            control.as_slice(),
-            MsgFlags::empty(),
-            Some(&to),
-        )?;
+    pub fn send(&self, datagram: &[u8], source: Option<IpAddr>, destination: SocketAddr) -> io::Result<()> {
+        let (v4, v6);
+        let control = match source {
+            Some(IpAddr::V4(source)) => {
+                let [ipi_spec_dst, ipi_addr] = [source, Ipv4Addr::UNSPECIFIED]
+                    .map(|address| in_addr { s_addr: u32::from_ne_bytes(address.octets()) });
+                v4 = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr };
+                Some(ControlMessage::Ipv4PacketInfo(&v4))
+            }
+            Some(IpAddr::V6(source)) => {
+                v6 = in6_pktinfo { ipi6_addr: in6_addr { s6_addr: source.octets() }, ipi6_ifindex: 0 };
+                Some(ControlMessage::Ipv6PacketInfo(&v6))
+            }
+            None => None,
+        };
+        let (parts, to) = ([IoSlice::new(datagram)], SockaddrStorage::from(destination));
+        sendmsg(self.socket.as_raw_fd(), &parts, control.as_slice(), MsgFlags::empty(), Some(&to))?;
         Ok(())
     }
 }
@@ -128,6 +140,11 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
         socket => socket,
     }?;
     setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
+    match local {
+        _ if !route.is_unicast() => {}
+        SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+        SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+    }
     socket.set_nonblocking(true)?;
     socket.set_recv_buffer_size(BUFFER_BYTES)?;
     socket.set_send_buffer_size(BUFFER_BYTES)?;
@@ -157,9 +174,18 @@ fn bound(route: &Route, interface: Option<(&str, u32)>) -> io::Result<UdpSocket>
 
 /// The largest packet that the host would send to `destination`. Asking sends nothing.
 pub fn path_mtu(route: &Route, interface: Option<&str>, destination: SocketAddr) -> io::Result<u32> {
-    let socket = unbound(route, interface, destination)?;
-    socket.connect(&destination.into())?;
+    let socket = connected(route, interface, destination)?;
     Ok(if destination.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }?)
+}
+
+/// The address from which the host would send to `destination`. It fails if there is no route. Asking sends nothing.
+pub fn host_source(route: &Route, interface: Option<&str>, destination: SocketAddr) -> io::Result<IpAddr> {
+    Ok(UdpSocket::from(connected(route, interface, destination)?).local_addr()?.ip())
+}
+
+fn connected(route: &Route, interface: Option<&str>, destination: SocketAddr) -> io::Result<Socket> {
+    let socket = unbound(route, interface, destination)?;
+    socket.connect(&destination.into()).map(|()| socket)
 }
 
 /// Whether the host has a route to `destination`. Asking sends nothing.
@@ -210,7 +236,7 @@ mod tests {
         let after = clock.now();
         std::thread::sleep(wait);
         std::future::poll_fn(|cx| socket.poll_readable(cx)).await.unwrap();
-        let Datagram { length, source, arrived, read } = socket.receive(&mut [0; 64]).unwrap();
+        let Datagram { length, source, arrived, read, .. } = socket.receive(&mut [0; 64]).unwrap();
         assert_eq!((length, source), (5, shim.local_addr().unwrap()));
         assert!(before <= arrived && arrived < after + wait / 2 && after + wait / 2 < read);
     }
