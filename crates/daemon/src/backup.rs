@@ -70,7 +70,8 @@ impl Backup {
         keep_signs_of_move(&draft, Some(source))?;
         let lock = take_draft(&draft).with_context(|| draft.display().to_string())?;
         let (device, mut left_free) = (device_of(&draft)?, 0);
-        for dir in [source.path().to_owned(), source.log()].iter().filter(|dir| dir.exists()) {
+        for dir in [source.path().to_owned(), source.log(), source.files()].iter().filter(|dir| dir.exists())
+        {
             left_free = left_free.max(if device_of(dir)? == device { LEFT_FREE } else { 0 });
         }
         Ok(Self { source: source.clone(), draft: NodeDir::new(draft), path, left_free, _lock: lock })
