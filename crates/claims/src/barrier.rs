@@ -33,6 +33,10 @@ impl Barriers {
         self.wanted
     }
 
+    pub fn is_raised(&self, number: u32) -> bool {
+        self.raised >= number
+    }
+
     pub fn has_passed(&self, number: u32) -> bool {
         self.passed >= number
     }

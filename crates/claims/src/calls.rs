@@ -134,7 +134,7 @@ impl Claims {
         }
         self.propose_roster();
         // A claim before the takeover would make a copy's grant pass for this boot's.
-        if self.past.may_be_shared() || self.is_taking_over() || self.shared_fences.is_incomplete() {
+        if self.past.may_be_shared() || self.is_taking_over() {
             return self.run_jobs(ROSTER);
         }
         self.start_inventories();

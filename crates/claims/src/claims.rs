@@ -108,6 +108,7 @@ impl Claims {
         claims.retired = claims.retirements.decide(&claims.roster);
         claims.forget_closed(&claims.roster.closed.clone());
         claims.examine_disk();
+        claims.begin_renewals();
         claims.watch_grants();
         claims.resume_endings();
         claims.peers.learn_boot(claims.config.me, claims.config.boot);
@@ -243,7 +244,7 @@ impl Claims {
         self.outputs.pop_front()
     }
 
-    /// Whether this machine's next boot could not be told from a copy's, and so would renew its grants.
+    /// Whether this machine's next boot could not be told from a copy's, even if no serial number is counterfeit.
     pub fn is_anonymous(&self) -> bool {
         self.config.fingerprint.is_anonymous()
     }
@@ -363,8 +364,8 @@ impl Claims {
             // A claim that a crash has cut off may have been granted, which `held` must then show.
             let is_cut_off =
                 || self.tasks.get(task).open_ballot().is_some_and(|it| it.node == self.config.me);
-            let may_be_mine = self.view(task).state == TaskState::Unconfirmed
-                || just_recovered && (is_cut_off() || self.shared_fences.of(task) > 0);
+            let may_be_mine =
+                self.view(task).state == TaskState::Unconfirmed || just_recovered && is_cut_off();
             if may_be_mine && !self.calls.jobs.contains_key(task) {
                 self.calls.push(task.clone(), Job::new(Goal::Confirm, None));
             }

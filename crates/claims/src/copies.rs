@@ -74,16 +74,27 @@ impl Generations {
 impl Claims {
     pub(crate) fn hear_generation(&mut self, node: NodeId, generation: Generation) {
         if self.generations.learn(node, generation) && node == self.config.me {
-            self.note_unknown_run(self.last_run_may_go_on());
+            self.note_unknown_run(self.last_run_may_be_elsewhere());
             let is_renewing = self.generations.fingerprints(node).any(|it| it.has(Fingerprint::RENEWING));
-            self.expect_shared_fences(is_renewing);
+            self.expect_shared_fences(is_renewing || self.last_run_may_go_on());
         }
     }
 
     pub(crate) fn last_run_may_go_on(&self) -> bool {
-        self.generations
-            .fingerprints(self.config.me)
-            .any(|known| self.config.fingerprint.may_be_elsewhere(known))
+        self.compares_with_last_run(Fingerprint::may_go_on)
+    }
+
+    pub(crate) fn last_run_may_be_elsewhere(&self) -> bool {
+        self.compares_with_last_run(Fingerprint::may_be_elsewhere)
+    }
+
+    /// Whether this node has kept tasks through the swap of a network card. A clone on counterfeit hardware would look the same.
+    pub fn has_new_card(&self) -> bool {
+        self.compares_with_last_run(Fingerprint::has_new_card) && self.may_hold_tasks()
+    }
+
+    fn compares_with_last_run(&self, compare: fn(&Fingerprint, &Fingerprint) -> bool) -> bool {
+        self.generations.fingerprints(self.config.me).any(|known| compare(&self.config.fingerprint, known))
     }
 
     /// The sources in which this boot differs from where its node has last run.
@@ -98,15 +109,32 @@ impl Claims {
         if !self.recovered || self.may_be_copy() {
             return;
         }
-        let known = || self.generations.fingerprints(self.config.me);
-        let mut merged = self.config.fingerprint.keeping(known());
-        if !merged.is_empty() && !self.shared_fences.is_empty() {
-            merged.insert(Fingerprint::RENEWING, 0);
+        let mut merged = self.merged_fingerprint();
+        if self.has_new_card() {
+            merged.insert(Fingerprint::NEW_CARD, 0);
         }
-        let has_changed = !merged.is_empty() && !known().eq([&merged]);
+        let has_changed = !merged.is_empty() && !self.generations.fingerprints(self.config.me).eq([&merged]);
         if self.own_grants.as_mut().is_some_and(OwnGrants::begin_takeover) || has_changed {
             self.start_generation(merged);
         }
+    }
+
+    /// Takes an operator's word that a network card has been swapped. Returns whether status had asked for it.
+    pub fn accept_new_card(&mut self) -> bool {
+        let is_new = self.recovered && !self.may_be_copy() && self.has_new_card();
+        if is_new {
+            self.start_generation(self.merged_fingerprint());
+            self.woken = true;
+        }
+        is_new
+    }
+
+    fn merged_fingerprint(&self) -> Fingerprint {
+        let mut merged = self.config.fingerprint.keeping(self.generations.fingerprints(self.config.me));
+        if !merged.is_empty() && !self.shared_fences.is_empty() {
+            merged.insert(Fingerprint::RENEWING, 0);
+        }
+        merged
     }
 
     pub(crate) fn start_generation(&mut self, fingerprint: Fingerprint) {

@@ -67,6 +67,11 @@ impl Claims {
                         self.calls.stirred.insert(task);
                     }
                 }
+                Item::Ack(_, acked, number)
+                    if acked == self.config.boot && !self.barriers.is_raised(number) =>
+                {
+                    self.note_twin()
+                }
                 Item::Ack(node, acked, number) if linked && (node, acked) == (me, self.config.boot) => {
                     self.barriers.hear_ack(from, boot, number, votes);
                 }

@@ -39,6 +39,8 @@ impl Fingerprint {
     pub const PATH_IN_USE: u8 = 16;
     /// Present in what a node tells the team while it has grants to renew, so that its next disk inherits that duty.
     pub(crate) const RENEWING: u8 = 17;
+    /// Present in the same while it has tasks from before a network card was replaced.
+    pub(crate) const NEW_CARD: u8 = 18;
     /// The serial numbers of the board and its processor.
     const BOARD: [u8; 5] = [3, 4, 5, 8, 9];
 
@@ -68,15 +70,27 @@ impl Fingerprint {
         differences
     }
 
-    /// Whether the run of `earlier` may be going on. It has ended if both have had one machine, or one boot of a kernel, and no
-    /// process there has the path.
-    pub(crate) fn may_be_elsewhere(&self, earlier: &Self) -> bool {
+    /// Whether the run of `earlier` may be going on. It has ended if both have had one boot of a kernel, and no process there has the path.
+    /// Hardware is no proof, since serial numbers can be counterfeit.
+    pub(crate) fn may_go_on(&self, earlier: &Self) -> bool {
         // Versions up to 0.6.0 have not noted the kernel's boot.
-        self.has(Self::PATH_IN_USE)
-            || earlier.has(Self::PATH_IN_USE)
-            || earlier.has(Self::KERNEL_BOOT)
-                && !self.has_witness(earlier, Self::KERNEL_BOOT)
-                && !self.shows_same_hardware(earlier)
+        self.shares_path(earlier)
+            || earlier.has(Self::KERNEL_BOOT) && !self.has_witness(earlier, Self::KERNEL_BOOT)
+    }
+
+    /// Whether it may, and not even the hardware speaks against that.
+    pub(crate) fn may_be_elsewhere(&self, earlier: &Self) -> bool {
+        self.shares_path(earlier) || self.may_go_on(earlier) && !self.shows_same_hardware(earlier)
+    }
+
+    /// Whether this is a robot whose network card has been swapped since `earlier`, or else a clone on counterfeit hardware.
+    pub(crate) fn has_new_card(&self, earlier: &Self) -> bool {
+        earlier.has(Self::NEW_CARD)
+            || self.may_go_on(earlier) && self.has_replaced(earlier, Self::NETWORK_CARDS)
+    }
+
+    fn shares_path(&self, earlier: &Self) -> bool {
+        self.has(Self::PATH_IN_USE) || earlier.has(Self::PATH_IN_USE)
     }
 
     /// Whether the kernel's next boot on this machine could not show that it is no copy.

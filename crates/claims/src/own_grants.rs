@@ -47,11 +47,11 @@ impl OwnGrants {
 impl Claims {
     /// Starts to watch for foreign grants, unless this boot can show that the last one has ended, and that one had taken over.
     pub(crate) fn watch_grants(&mut self) {
-        let may_be_copy = self.last_run_may_go_on();
-        let possible = if may_be_copy { self.note_shared_fences() } else { BTreeMap::new() };
-        self.expect_shared_fences(self.shared_fences.is_incomplete());
-        if self.own_grants.is_none() && may_be_copy {
-            self.expect_only(possible);
+        if self.own_grants.is_none() && self.last_run_may_be_elsewhere() {
+            // The registers show the other grants at each start.
+            let open = self.tasks.iter().filter(|(_, register)| register.open_ballot().is_some());
+            let asked = open.map(|(task, it)| (task.clone(), it.accepted_value().fence.saturating_add(1)));
+            self.expect_only(asked.collect());
         }
         let Some(OwnGrants { asked, .. }) = &mut self.own_grants else { return };
         for (task, register) in self.tasks.iter() {
@@ -69,14 +69,21 @@ impl Claims {
 
     pub(crate) fn finish_takeover(&mut self) {
         if self.own_grants.as_ref().is_some_and(|it| it.takeover == Takeover::Begun)
-            && self.barriers.has_passed(self.fingerprint_barrier)
-            && !self.takeover_lacks_listeners()
+            && self.is_fingerprint_known()
             && let Some(grants) = &mut self.own_grants
         {
             grants.takeover = Takeover::Done;
             self.outputs.push_back(Key::Asked.remove());
             self.calls.stir_all();
         }
+    }
+
+    /// Whether a copy's next majority would tell it where this boot runs.
+    pub(crate) fn is_fingerprint_known(&self) -> bool {
+        self.recovered
+            && !self.may_be_copy()
+            && self.barriers.has_passed(self.fingerprint_barrier)
+            && !self.takeover_lacks_listeners()
     }
 
     /// A copy has this node's vote too. So its majorities are met only by as many teammates as a recovery takes.
@@ -89,6 +96,7 @@ impl Claims {
 
     pub(crate) fn is_taking_over(&self) -> bool {
         self.own_grants.as_ref().is_some_and(|it| it.takeover != Takeover::Done)
+            || self.shared_fences.is_incomplete()
     }
 
     /// Notes a step of this boot, if that is of a claim or proposes a renewal.
@@ -105,6 +113,9 @@ impl Claims {
 
     /// Looks at a fact that has been heard, before it is merged.
     pub(crate) fn check_for_foreign_grant(&mut self, task: &str, fact: &Fact) {
+        if fact.ballot().boot == self.config.boot && Some(fact.ballot()) > self.tasks.get(task).promised {
+            self.note_twin();
+        }
         let Some(OwnGrants { asked, .. }) = &self.own_grants else { return };
         let (me, register, ballot) = (self.config.me, self.tasks.get(task), fact.ballot());
         // A disk has promised each of its own ballots.
@@ -114,6 +125,12 @@ impl Claims {
         if is_foreign_round || is_foreign_grant {
             self.note_unknown_run(true);
         }
+    }
+
+    /// Notes that this very boot has done something which it does not know of. Its memory has been copied or put back.
+    pub(crate) fn note_twin(&mut self) {
+        self.hear_copy(self.now);
+        self.note_unknown_run(true);
     }
 
     /// Whether a task is this node's, or has been proposed to be.

@@ -1,28 +1,36 @@
 //! Keeps a copy from sharing its original's fencing numbers.
 //!
-//! Invariant: a boot that cannot show that its node's last run has ended confirms no grant with a number that that run may have had.
-//! It first *renews* the grant, by a round that raises the number. No restart, disk fault or operator's word ends that duty.
+//! Invariant: a boot confirms no grant with a number that a run under another boot of a kernel may have had, whatever the hardware shows.
+//! It first takes over, which shows it all such grants, and *renews* each by a round that raises the number.
+//! No restart, disk fault or operator's word ends that duty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use serde::{Deserialize, Serialize};
+use rille_types::BootId;
 
 use crate::job::{Goal, Job};
+use crate::register::Register;
 use crate::saved::Key;
 use crate::{Claims, Closed, Output};
 
-#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+/// Only the duty is saved, and no task's name. So it needs no room on a full disk, and the next boot lists the tasks again.
+#[derive(Clone, Debug, Default, Hash)]
 pub struct SharedFences {
     /// For each task that may have to be renewed, the highest fencing number that a copy may have.
     fences: BTreeMap<String, u64>,
-    /// A copy may have grants that this disk has yet to hear of.
+    /// Those have yet to be listed.
     is_incomplete: bool,
-    #[serde(skip)]
+    /// The boots that have known of the duty from their start. What they have had chosen is renewed.
+    renewers: BTreeSet<BootId>,
     is_unsaved: bool,
 }
 
 impl SharedFences {
+    pub fn restore(&mut self, renewers: BTreeSet<BootId>) {
+        (self.is_incomplete, self.renewers) = (true, renewers);
+    }
+
     pub fn of(&self, task: &str) -> u64 {
         self.fences.get(task).copied().unwrap_or(0)
     }
@@ -35,11 +43,11 @@ impl SharedFences {
         self.is_incomplete
     }
 
-    /// A job has seen the task's fresh value, and has left no such grant. Tells whether it was listed.
+    /// A job has seen the task's fresh value, and has left no such grant. Tells whether that has ended the duty.
     pub fn forget(&mut self, task: &str) -> bool {
-        let was_listed = self.fences.remove(task).is_some();
-        self.is_unsaved |= was_listed;
-        was_listed
+        let has_ended = self.fences.remove(task).is_some() && self.is_empty();
+        self.is_unsaved |= has_ended;
+        has_ended
     }
 
     pub fn forget_closed(&mut self, closed: &Closed) {
@@ -49,48 +57,60 @@ impl SharedFences {
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
         outputs.extend(take(&mut self.is_unsaved).then(|| match self.is_empty() {
             true => Key::SharedFences.remove(),
-            false => Key::SharedFences.save(&*self),
+            false => Key::SharedFences.save(&self.renewers),
         }));
+    }
+
+    fn is_renewed(&self, register: &Register) -> bool {
+        register.open_ballot().is_none()
+            && register.chosen_ballot().is_some_and(|ballot| self.renewers.contains(&ballot.boot))
     }
 }
 
 impl Claims {
-    /// Notes that a copy may have each grant that this disk knows of, or that an open round may bring. Returns their numbers.
-    pub(crate) fn note_shared_fences(&mut self) -> BTreeMap<String, u64> {
-        let shared = &mut self.shared_fences;
-        let mut possible = BTreeMap::new();
-        for (task, register) in self.tasks.iter() {
-            let value = register.accepted_value();
-            let next = || value.fence.max(shared.of(task)).saturating_add(1);
-            let fence = register.open_ballot().map(|_| next()).or(value.grant_of(self.config.me));
-            if let Some(fence) = fence {
-                shared.is_unsaved |= fence > shared.of(task);
-                shared.fences.insert(task.clone(), fence.max(shared.of(task)));
-                possible.insert(task.clone(), fence);
-            }
+    /// Takes up the duty at the start, if the last run may be going on or has left it.
+    pub(crate) fn begin_renewals(&mut self) {
+        if self.last_run_may_go_on() {
+            self.expect_shared_fences(true);
         }
-        possible
-    }
-
-    /// Whether the same goes for the grants that a majority will tell of.
-    pub(crate) fn expect_shared_fences(&mut self, expects: bool) {
-        self.shared_fences.is_unsaved |= self.shared_fences.is_incomplete != expects;
-        self.shared_fences.is_incomplete = expects;
-        if expects {
+        if self.shared_fences.is_incomplete {
+            self.shared_fences.renewers.insert(self.config.boot);
+            self.shared_fences.is_unsaved = true;
             self.fingerprint_barrier = self.barriers.request();
         }
     }
 
-    /// Notes those once it has. Calls about tasks wait for that.
+    /// Says whether a copy may have the grants that a majority will tell of.
+    pub(crate) fn expect_shared_fences(&mut self, expects: bool) {
+        let shared = &mut self.shared_fences;
+        shared.is_unsaved |= shared.is_incomplete || expects;
+        shared.is_incomplete = expects;
+        if expects {
+            shared.renewers.clear();
+            self.fingerprint_barrier = self.barriers.request();
+        }
+    }
+
+    /// Lists those grants, and the ones that open rounds may bring, once this boot has taken over. Calls about tasks wait for that.
     pub(crate) fn complete_shared_fences(&mut self) {
-        if self.shared_fences.is_incomplete
-            && self.barriers.has_passed(self.fingerprint_barrier)
-            && !self.may_be_copy()
-        {
-            self.expect_shared_fences(false);
-            for task in self.note_shared_fences().into_keys() {
-                self.calls.push(task, Job::new(Goal::Confirm, None));
+        if !self.shared_fences.is_incomplete || !self.is_fingerprint_known() {
+            return;
+        }
+        self.expect_shared_fences(false);
+        let shared = &mut self.shared_fences;
+        for (task, register) in self.tasks.iter() {
+            let value = register.accepted_value();
+            let may_be_mine = register.open_ballot().is_some() || value.grant_of(self.config.me).is_some();
+            if may_be_mine && !shared.is_renewed(register) {
+                shared.fences.insert(task.clone(), value.fence.max(shared.of(task)));
+                match self.calls.jobs.get_mut(task).and_then(|jobs| jobs.front_mut()) {
+                    // The ballot of an intent may carry no other number.
+                    Some(job) => job.start_over(),
+                    None => self.calls.push(task.clone(), Job::new(Goal::Confirm, None)),
+                }
             }
         }
+        self.calls.stir_all();
+        self.woken = true;
     }
 }

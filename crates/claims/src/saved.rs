@@ -39,7 +39,7 @@ pub enum Key {
     Asked,
     /// The release or completion of a task that has yet to reach a majority.
     Ending(String),
-    /// The fencing numbers that a copy may have, of the tasks that have yet to be renewed.
+    /// While tasks have yet to be renewed: the boots that have known that from their start. 0.8.0 listed the tasks instead.
     SharedFences,
     /// The rounds of a claim that has been given up, until a majority has that.
     Withdrawal(String),
@@ -112,7 +112,7 @@ impl Claims {
             Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
             Key::Ending(task) => self.endings.restore(task, decode(value)?),
             Key::Withdrawal(task) => drop(self.withdrawals.open.insert(task, decode(value)?)),
-            Key::SharedFences => self.shared_fences = decode(value)?,
+            Key::SharedFences => self.shared_fences.restore(decode(value).unwrap_or_default()),
             Key::Notices => self.notices.restore(decode(value)?),
             Key::Past => self.past = decode(value)?,
             Key::Roster => self.roster = decode(value).filter(|roster: &Roster| roster.fits(&self.config))?,

@@ -188,15 +188,16 @@ fn hardware_that_either_boot_cannot_see_does_not_make_a_copy_the_original() {
 #[test]
 fn sleeps_need_no_evidence_and_lost_disks_only_one_piece() {
     let world = &mut World::settled(4, 1, None);
-    // The number rises whenever nothing shows that the last boot has ended.
+    // The number rises with each boot of a kernel.
     let steps = [
         (1, None, false, 1),
         (2, None, false, 2),
         (2, None, false, 2),
         (2, None, true, 2),
         (3, Some(30), false, 3),
-        (4, Some(30), false, 3),
-        (5, Some(30), true, 3),
+        (4, Some(30), false, 4),
+        (5, Some(30), true, 5),
+        (5, Some(30), true, 5),
     ];
     for (kernel_boot, serial, is_wiped, fence) in steps {
         start(world, is_wiped.then(blank), &machine(kernel_boot, serial));
@@ -207,6 +208,11 @@ fn sleeps_need_no_evidence_and_lost_disks_only_one_piece() {
 /// A virtual machine, all of whose clones have its address.
 pub fn guest(kernel_boot: u32) -> Vec<(u8, u32)> {
     [machine(kernel_boot, Some(30)), vec![(Fingerprint::VIRTUAL, 0)]].concat()
+}
+
+/// A board whose disk has the same serial number as all others of its batch.
+fn counterfeit(kernel_boot: u32) -> Vec<(u8, u32)> {
+    machine(kernel_boot, Some(30))
 }
 
 #[test]
@@ -278,15 +284,21 @@ fn a_restart_does_not_end_a_clones_watch_before_the_team_knows_of_it() {
 
 #[test]
 fn a_clone_and_its_original_never_share_a_later_grant() {
-    play_clones(false);
+    play_clones(false, guest);
 }
 
 #[test]
 fn a_clone_of_a_holder_never_has_its_originals_fencing_number() {
-    play_clones(true);
+    play_clones(true, guest);
 }
 
-fn play_clones(is_holder: bool) {
+#[test]
+fn counterfeit_serial_numbers_do_not_give_a_clone_its_originals_fencing_number() {
+    play_clones(false, counterfeit);
+    play_clones(true, counterfeit);
+}
+
+fn play_clones(is_holder: bool, hardware: fn(u32) -> Vec<(u8, u32)>) {
     let mut granted_to_each = 0;
     // In the last, the only voter that their majorities share is their own node.
     for seed in
@@ -296,7 +308,7 @@ fn play_clones(is_holder: bool) {
         let roles =
             [A, B, C, D, E].map(|node| if node > C && random.random() { Role::Member } else { Role::Voter });
         let world = &mut World::with_roles(&roles, 1, None);
-        start(world, None, &guest(1));
+        start(world, None, &hardware(1));
         world.settle(world.team());
         // The first of each pair is about the machine that acts as the node.
         let (mut kernels, mut grants) = ([1, 2], [BTreeSet::new(), BTreeSet::new()]);
@@ -313,10 +325,10 @@ fn play_clones(is_holder: bool) {
             let node = *[A, B, C, D, D, E].choose(random).unwrap();
             let origins = NodeSet::from_bits(random.random_range(0..32));
             match random.random_range(0..60) {
-                _ if !world.is_up(node) => start(world, None, &guest(kernels[0])),
+                _ if !world.is_up(node) => start(world, None, &hardware(kernels[0])),
                 0 if node == D => {
                     kernels[0] = *[kernels[0], step].choose(random).unwrap();
-                    world.move_to(D, &guest(kernels[0]));
+                    world.move_to(D, &hardware(kernels[0]));
                     world.boot(D);
                 }
                 1 => {
@@ -444,10 +456,65 @@ fn a_shared_card_beside_a_replaced_one_does_not_give_a_clone_its_originals_numbe
     for shared in [vec![(Fingerprint::DOUBTED, 40)], vec![]] {
         let more = [&board_and_disk[..], &[(Fingerprint::NETWORK_CARDS, 40)], &shared].concat();
         let world = &mut World::settled(4, 1, None);
-        for (kernel_boot, card, fence) in [(1, 41, 1), (2, 41, 1), (3, 42, 2)] {
+        for (kernel_boot, card, is_named) in [(1, 41, false), (2, 41, false), (3, 42, true), (4, 42, true)] {
             start(world, None, &with_cards(kernel_boot, &[card], &more));
-            assert_eq!(call(world, D, claim()), Outcome::Granted { fence });
+            assert_eq!(call(world, D, claim()), Outcome::Granted { fence: kernel_boot.into() });
+            assert_eq!(world.claims(D).has_new_card(), is_named);
         }
+        let mut ended = world.clone();
+        assert_eq!(call(&mut ended, D, release()), Outcome::Done);
+        assert!(world.tell(D, Claims::accept_new_card));
+        for world in [world, &mut ended] {
+            assert!(matches!(call(world, D, claim()), Outcome::Granted { .. }));
+            assert!(!world.claims(D).has_new_card());
+        }
+    }
+}
+
+#[test]
+fn a_restart_amid_renewals_renews_no_task_twice() {
+    let other = || Request::Claim("other".into());
+    let mut cut_off = 0;
+    for trips in 0..12 {
+        let world = &mut World::settled(4, 1, None);
+        start(world, None, &counterfeit(1));
+        assert_eq!([claim(), other()].map(|request| call(world, D, request)), [GRANTED, GRANTED]);
+        // A teammate's round holds one renewal up.
+        world.ask(A, Request::Revoke("other".into(), Default::default()));
+        world.deliver_each(B, group([A]), usize::MAX);
+        world.crash(A);
+        start(world, None, &counterfeit(2));
+        world.ask(D, claim());
+        (0..trips).for_each(|_| _ = world.trip(group([B, C, D])));
+        let Some(answer) = world.answers[D.index()].clone() else { continue };
+        cut_off += usize::from(!world.claims(D).shared_fences.is_empty());
+        start(world, None, &counterfeit(2));
+        assert_eq!(call_within(world, group([B, C, D]), D, claim()), Some(answer));
+        assert!(matches!(
+            call_within(world, group([B, C, D]), D, other()),
+            Some(Outcome::Granted { fence: 2.. })
+        ));
+    }
+    assert!(cut_off > 0);
+}
+
+#[test]
+fn a_copy_of_a_running_nodes_memory_is_not_given_its_twins_grant() {
+    for first in [claim(), Request::Mine] {
+        let world = &mut World::settled(4, 1, None);
+        start(world, None, &guest(1));
+        world.settle(world.team());
+        let mut twin = world.machine(D).clone();
+        call(world, D, first);
+        assert_eq!(call(world, D, claim()), GRANTED);
+        world.swap_machine(D, &mut twin);
+        talk(world, world.team(), 20);
+        assert_eq!((world.claims(D).obstacle(), world.claims(D).held()), (Some(Obstacle::Copy), None));
+        start(world, None, &guest(1));
+        assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
+        assert!(world.tell(D, Claims::rule_out_copy));
+        world.settle(world.team());
+        renewed(world);
     }
 }
 

@@ -228,7 +228,7 @@ impl World {
             disk,
             fingerprint: machine.fingerprint.clone(),
         };
-        let may_be_copy = machine.fingerprint.may_be_elsewhere(&machine.last_fingerprint);
+        let may_be_copy = machine.fingerprint.may_go_on(&machine.last_fingerprint);
         if mistake == Some(Mistake::ForgetSharedFences) {
             machine.disk.saved.remove(&encode(&Key::SharedFences));
         }

@@ -404,7 +404,9 @@ impl Node {
     /// Takes an operator's word that no other robot runs this node, or else that the team is to go on after too many lost
     /// disks. Returns whether the claims were waiting for either.
     pub fn resume_claims(&mut self, now: Time) -> bool {
-        let was_waiting = self.claims.machine.rule_out_copy() || self.claims.machine.overlook_lost_disks();
+        let machine = &mut self.claims.machine;
+        let was_waiting =
+            machine.rule_out_copy() || machine.overlook_lost_disks() || machine.accept_new_card();
         self.step_claims(now);
         was_waiting
     }
@@ -432,7 +434,7 @@ impl Node {
         self.claims.machine.may_be_copy()
     }
 
-    /// Whether this machine's next boot could not be told from a copy's, and so would get its tasks back under higher fencing numbers.
+    /// Whether this machine's next boot could not be told from a copy's, even if no serial number is counterfeit.
     pub fn is_anonymous(&self) -> bool {
         self.claims.machine.is_anonymous()
     }
