@@ -262,6 +262,10 @@ pub enum Output {
     Broadcast(Vec<u8>),
     /// Answer the call with this number.
     Answer(u64, Outcome),
+    /// The release, completion or withdrawal of this task has just been saved. Make that durable at once.
+    Ending(String),
+    /// Warn that such a request has been dropped, since a boot that this disk has missed may have taken the task up again.
+    Dropped(String),
     /// Tell those who watch claims.
     Changed(TaskView),
 }

@@ -46,6 +46,10 @@ impl Boots {
         is_news
     }
 
+    pub fn contains(&self, boot: BootId) -> bool {
+        self.all.contains(&boot)
+    }
+
     pub fn len(&self) -> usize {
         self.all.len()
     }
@@ -55,13 +59,13 @@ impl Boots {
     }
 
     /// A loose entry is removed only after its page has been saved.
-    pub fn save(&mut self, node: NodeId, outputs: &mut impl Extend<Output>) {
+    pub fn save(&mut self, node: NodeId, key: fn(NodeId, u32) -> Key, outputs: &mut impl Extend<Output>) {
         if !std::mem::take(&mut self.is_unsaved) && self.loose.is_empty() {
             return;
         }
         self.newest.extend(&self.loose);
         let pages = (self.page..).zip(self.newest.chunks(PAGE));
-        outputs.extend(pages.map(|(page, boots)| Key::Boots(node, page).save(&boots)));
+        outputs.extend(pages.map(|(page, boots)| key(node, page).save(&boots)));
         outputs
             .extend(std::mem::take(&mut self.loose).into_iter().map(|boot| Key::Boot(node, boot).remove()));
         let full_pages = self.newest.len() / PAGE;

@@ -8,6 +8,7 @@ use rille_types::{NodeId, NodeSet, Role, Time};
 use crate::job::{Context, Goal, Job, Step};
 use crate::roll_call::RollCall;
 use crate::succession::{ChangeCall, ROSTER};
+use crate::turns::{Lane, Turns};
 use crate::value::Owner;
 use crate::withdrawals::Attempt;
 use crate::{Claims, Outcome, Output, Request};
@@ -26,6 +27,7 @@ pub struct Inventory {
 pub struct Calls {
     /// For each task, in the order of the calls. Only the first one runs.
     pub jobs: BTreeMap<String, VecDeque<Job>>,
+    pub turns: Turns,
     pub inventories: Vec<Inventory>,
     pub attempts: BTreeMap<u64, Attempt>,
     /// Their deadlines, each with its call.
@@ -56,9 +58,9 @@ impl Calls {
             && self.retirements.is_empty())
     }
 
-    /// Whether anything is open but endings that have no caller.
+    /// Whether anything is open but endings and confirmations that have no caller.
     fn has_callers(&self) -> bool {
-        let is_ending = |job: &Job| matches!(job.goal, Goal::End(_) | Goal::Withdraw(_));
+        let is_ending = |job: &Job| matches!(job.goal, Goal::End(_) | Goal::Withdraw(_) | Goal::Confirm);
         !(self.jobs.values().flatten().all(is_ending)
             && self.inventories.is_empty()
             && self.changes.is_empty()
@@ -80,6 +82,7 @@ impl Calls {
     /// Drops the rounds and barriers of a roster that has ended.
     pub fn start_over(&mut self, mut new_barrier: impl FnMut() -> u32) {
         self.jobs.remove(ROSTER);
+        self.turns = Turns::default();
         self.jobs.values_mut().flatten().for_each(Job::start_over);
         self.inventories.iter_mut().for_each(|inventory| inventory.barrier = new_barrier());
         self.changes.iter_mut().for_each(|change| change.start_over(new_barrier()));
@@ -141,6 +144,11 @@ impl Claims {
         for task in take(&mut self.calls.stirred) {
             self.run_jobs(&task);
         }
+        for lane in [Lane::Callers, Lane::Background] {
+            while let Some(task) = self.calls.turns.next(lane) {
+                self.run_jobs(&task);
+            }
+        }
         self.finish_inventories();
     }
 
@@ -159,8 +167,23 @@ impl Claims {
     }
 
     fn run_jobs(&mut self, task: &str) {
+        let is_awaited = |job: &Job| job.call.is_some() && job.needs_majority;
+        let has_caller = self.calls.jobs.get(task).is_some_and(|jobs| jobs.iter().any(is_awaited));
+        let lane = if has_caller { Lane::Callers } else { Lane::Background };
+        self.step_jobs(task, lane);
+        let first = self.calls.jobs.get(task).and_then(VecDeque::front);
+        match first.is_some_and(|job| job.has_open_round(&self.tasks.get(task))) {
+            true => self.calls.turns.take(task, lane),
+            false => self.calls.turns.end(task),
+        }
+    }
+
+    fn step_jobs(&mut self, task: &str, lane: Lane) {
         let (votes, may_soon_close) = (self.votes(), self.may_soon_close(task));
-        while let Some(queue) = self.calls.jobs.get_mut(task) {
+        let has_turn = task == ROSTER || self.calls.turns.is_free(task, lane);
+        while self.calls.jobs.contains_key(task) {
+            let may_hold = self.may_hold(task);
+            let queue = self.calls.jobs.get_mut(task).expect("it has a queue");
             let Some(job) = queue.front_mut() else {
                 self.calls.jobs.remove(task);
                 return;
@@ -171,7 +194,8 @@ impl Claims {
                 roster: &self.roster,
                 proposal: self.succession.proposal.as_ref(),
                 votes,
-                may_hold: self.barriers.has_passed(self.fingerprint_barrier),
+                may_hold,
+                has_turn,
                 may_soon_close,
                 shared_fence: self.shared_fences.of(task),
                 retired: self.retired,
@@ -181,6 +205,7 @@ impl Claims {
             };
             match job.step(&self.tasks.get(task), &mut context) {
                 Step::Wait(Time::NEVER) => return,
+                Step::AwaitTurn => return self.calls.turns.wait(task, lane),
                 Step::AwaitRoster => {
                     self.woken |= !replace(&mut self.succession.is_awaited, true);
                     return;
@@ -216,7 +241,7 @@ impl Claims {
     fn confirm(&mut self, task: &str, goal: Goal) {
         self.note_view(task);
         self.endings.stir(task);
-        self.withdrawals.remove(task);
+        self.settle_attempts(task);
         self.woken |= self.shared_fences.forget(task);
         self.woken |= self.calls.changes.iter().any(|call| call.change.close.is_some());
         let value = self.tasks.get(task).chosen_value();

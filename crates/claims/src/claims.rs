@@ -7,10 +7,12 @@ use rille_types::{BootId, NodeId, NodeSet, Role, Time};
 use crate::barrier::Barriers;
 use crate::calls::Calls;
 use crate::capacity::Capacities;
+use crate::confirmers::Confirmers;
 use crate::copies::Generations;
 use crate::endings::Endings;
 use crate::intents::Intents;
 use crate::job::{Goal, Job};
+use crate::notes::Apart;
 use crate::notices::Notices;
 use crate::own_grants::OwnGrants;
 use crate::peers::Peers;
@@ -42,13 +44,16 @@ pub struct Claims {
     /// This boot has recovered and found no successor chosen. So no earlier boot has voted under a later roster, and
     /// there is nothing to recover on entering one.
     pub(crate) recovered_while_open: bool,
+    /// It has since started to confirm all tasks that may be its node's.
+    has_reviewed_tasks: bool,
     pub(crate) past: Past,
     /// The last boot or an operator has said that the disk lacks nothing, so there is nothing to recover.
     pub(crate) is_vouched_for: bool,
-    /// A teammate has told this boot of one that its disk did not know.
-    pub(crate) lacks_boots: bool,
+    /// A teammate or the host has shown that the disk lacks some of its node's past, and it has not recovered since.
+    pub(crate) is_found_behind: bool,
+    pub(crate) confirmers: Confirmers,
     pub(crate) generations: Generations,
-    /// The barrier that follows this boot's new fingerprint, or the news of a grant from another's round. No task is confirmed before it has passed.
+    /// The barrier that follows this boot's new fingerprint, its becoming a confirmer, or the news of a grant from another's round. No task is confirmed before it has passed.
     pub(crate) fingerprint_barrier: u32,
     /// Present if a copy of this node may have been granted tasks.
     pub(crate) own_grants: Option<OwnGrants>,
@@ -74,7 +79,8 @@ pub struct Claims {
     pub(crate) calls: Calls,
     pub(crate) endings: Endings,
     pub(crate) withdrawals: Withdrawals,
-    /// Removes the entries of closed names, once the roster that closes them has been saved.
+    pub(crate) apart: Apart,
+    /// Removes entries once what replaces them has been saved, such as the roster that closes their names.
     pub(crate) forgotten: Vec<Output>,
     /// This node's last message.
     pub(crate) sent: Option<Position>,
@@ -121,9 +127,11 @@ impl Claims {
             woken: true,
             recovered: false,
             recovered_while_open: false,
+            has_reviewed_tasks: false,
             past: Past::default(),
             is_vouched_for: false,
-            lacks_boots: false,
+            is_found_behind: false,
+            confirmers: Confirmers::default(),
             generations: Generations::default(),
             fingerprint_barrier: 0,
             own_grants: None,
@@ -146,6 +154,7 @@ impl Claims {
             calls: Calls::default(),
             endings: Endings::default(),
             withdrawals: Withdrawals::default(),
+            apart: Apart::new(),
             forgotten: Vec::new(),
             sent: None,
             sent_before: None,
@@ -204,11 +213,12 @@ impl Claims {
         }
         self.woken = false;
         let was_recovered = self.recovered;
+        self.review_missed();
         self.advance_recovery();
         self.end_needless_doubt();
         self.follow_fingerprint();
         self.advance_retirements();
-        self.confirm_own_tasks(!was_recovered);
+        self.confirm_own_tasks();
         let acks_needed = self.roster.majority() - usize::from(self.votes());
         if self.barriers.advance(acks_needed, &self.peers) {
             self.calls.stir_all();
@@ -333,10 +343,12 @@ impl Claims {
         (self.now, self.woken) = (now, true);
     }
 
-    /// Whether this node may make calls, and vote if that is its role.
+    /// Whether this node may make calls, and vote if that is its role. A relay does as an observer would, until its saved endings are done.
     pub(crate) fn takes_part(&self) -> bool {
         let Roster { roles, retired, .. } = self.roster;
-        ((self.roster.everyone() & roles.readers()) - retired).contains(self.config.me) && !self.has_copy()
+        let is_winding_up = !self.endings.is_empty() || !self.withdrawals.open.is_empty();
+        let able = if is_winding_up { NodeSet::ANYBODY } else { roles.readers() };
+        ((self.roster.everyone() & able) - retired).contains(self.config.me) && !self.has_copy()
     }
 
     fn advance_retirements(&mut self) {
@@ -354,8 +366,10 @@ impl Claims {
     }
 
     /// Starts fresh rounds for tasks that seem to be this node's, so that watchers find out without asking.
-    fn confirm_own_tasks(&mut self, just_recovered: bool) {
-        let tasks: Vec<&String> = match (self.recovered, just_recovered) {
+    fn confirm_own_tasks(&mut self) {
+        let is_able = self.recovered && self.role() != Role::Relay;
+        let just_recovered = !std::mem::replace(&mut self.has_reviewed_tasks, is_able);
+        let tasks: Vec<&String> = match (is_able, just_recovered) {
             (false, _) => return,
             (true, true) => self.tasks.iter().map(|(task, _)| task).collect(),
             (true, false) => self.views_before.keys().collect(),
@@ -364,8 +378,9 @@ impl Claims {
             // A claim that a crash has cut off may have been granted, which `held` must then show.
             let is_cut_off =
                 || self.tasks.get(task).open_ballot().is_some_and(|it| it.node == self.config.me);
-            let may_be_mine =
-                self.view(task).state == TaskState::Unconfirmed || just_recovered && is_cut_off();
+            let may_be_mine = self.view(task).state == TaskState::Unconfirmed
+                || self.is_unsettled(task, &self.tasks.get(task))
+                || just_recovered && (is_cut_off() || self.shared_fences.of(task) > 0);
             if may_be_mine && !self.calls.jobs.contains_key(task) {
                 self.calls.push(task.clone(), Job::new(Goal::Confirm, None));
             }

@@ -11,6 +11,7 @@ use std::ops::Bound::{Included, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{Goal, Job};
+use crate::notes::apart_keys;
 use crate::saved::Key;
 use crate::succession::ChangeCall;
 use crate::value::Owner;
@@ -142,8 +143,9 @@ impl Claims {
     pub(crate) fn forget_closed(&mut self, known: &Closed) {
         let closed = self.roster.closed.clone();
         let tasks = self.tasks.forget(&closed).into_iter().map(Key::Task);
-        let endings = self.endings.forget(&closed).into_iter().map(Key::Ending);
-        self.forgotten.extend(tasks.chain(endings).map(|key| key.remove()));
+        let apart = self.apart.extract_if(.., |task| closed.covers(task)).flat_map(|task| apart_keys(&task));
+        self.forgotten.extend(tasks.chain(apart).map(|key| key.remove()));
+        self.endings.forget(&closed);
         self.withdrawals.forget(&closed);
         self.intents.forget(&closed);
         self.shared_fences.forget_closed(&closed);

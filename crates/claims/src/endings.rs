@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A saved ending records what a caller has said. It names one grant with its renewals, and ends no other.
-//! - A disk that has missed a boot of its node carries out none from before: that boot may have confirmed the grant again.
+//! - A disk that has missed a [confirmer](crate::confirmers) of its node carries out none from before: that boot may have confirmed the grant again.
 //! - No boot that has had an ending confirms its grant afterwards, since a backup may bring the ending back. So a relay keeps it too, and carries it out.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,11 +12,11 @@ use rille_types::{NodeId, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::job::{Goal, Job};
-use crate::saved::Key;
+use crate::register::Register;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::value::Value;
-use crate::{Claims, Closed, Outcome, TaskView};
+use crate::{Claims, Closed, Outcome, Output, TaskView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ending {
@@ -57,9 +57,16 @@ impl Endings {
         self.saved.contains_key(task)
     }
 
-    /// Returns the tasks whose endings it has dropped.
-    pub fn forget(&mut self, closed: &Closed) -> Vec<String> {
-        self.saved.extract_if(.., |task, _| closed.covers(task)).map(|(task, _)| task).collect()
+    pub fn of(&self, task: &str) -> Option<Ending> {
+        self.saved.get(task).copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.saved.is_empty()
+    }
+
+    pub fn forget(&mut self, closed: &Closed) {
+        self.saved.retain(|task, _| !closed.covers(task));
     }
 
     pub fn stir(&mut self, task: &str) {
@@ -75,7 +82,7 @@ impl Endings {
 impl Claims {
     /// The tasks that this disk has been granted and has not been asked to end. That is no grant: one may have been taken away unheard.
     ///
-    /// `None` if the node knows that its disk may be behind, or a copy.
+    /// `None` if the node knows that its disk may be behind, or a copy, or while a claim of an earlier boot may have been granted unheard.
     pub fn held(&self) -> Option<Vec<TaskView>> {
         let me = self.config.me;
         let held = self.tasks.iter().filter(|(task, register)| {
@@ -83,7 +90,22 @@ impl Claims {
                 && !self.endings.has(task)
                 && !self.may_withdraw(task, &register.chosen_value())
         });
-        self.knows_own_grants().then(|| held.map(|(task, _)| self.view(task)).collect())
+        let is_complete = !self.tasks.iter().any(|(task, register)| self.is_unsettled(task, register));
+        (self.knows_own_grants() && is_complete).then(|| held.map(|(task, _)| self.view(task)).collect())
+    }
+
+    /// Whether the task may be this node's by a claim of another boot, and no caller will hear of that.
+    /// A plain claim stands until its caller asks again, so it counts only once a voter has accepted its grant.
+    pub(crate) fn is_unsettled(&self, task: &str, register: &Register) -> bool {
+        if register.open_ballot().is_none() {
+            return false;
+        }
+        let (me, value) = (self.config.me, register.accepted_value());
+        let is_proposed = value.grant_of(me).is_some()
+            && value.made_by.is_none_or(|it| it.boot != self.config.boot)
+            && !self.may_withdraw(task, &value);
+        (is_proposed || self.withdrawals.cut_off.contains(task))
+            && register.chosen_value().grant_of(me).is_none()
     }
 
     /// Has a release or a completion answered with [`Outcome::Saved`] as soon as it is, if that is before a majority's answer.
@@ -92,14 +114,8 @@ impl Claims {
         jobs.filter(|job| job.call == Some(call)).for_each(|job| job.needs_majority = false);
     }
 
-    /// Whether this node is a relay with endings or withdrawals from an earlier role. It proposes those as an observer would.
-    pub(crate) fn is_winding_up(&self) -> bool {
-        let has_work = !self.endings.saved.is_empty() || !self.withdrawals.open.is_empty();
-        has_work && self.role() == Role::Relay && !self.retired.contains(self.config.me) && !self.has_copy()
-    }
-
     fn knows_own_grants(&self) -> bool {
-        let is_behind = self.past.is_lost() || self.lacks_boots && !self.recovered;
+        let is_behind = self.past.is_lost() || self.is_found_behind;
         !is_behind && !self.has_copy() && !self.retired.contains(self.config.me) && self.role() != Role::Relay
     }
 
@@ -113,33 +129,45 @@ impl Claims {
         }
     }
 
-    /// Drops the endings that have no caller in this boot, and the withdrawals of earlier ones.
+    /// Whether a job carries out an ending that has no caller in this boot, or a withdrawal of an earlier one.
+    fn is_inherited(&self, job: &Job) -> bool {
+        matches!(job.goal, Goal::End(_))
+            || matches!(job.goal, Goal::Withdraw(it) if it.boot != self.config.boot)
+    }
+
+    pub(crate) fn has_inherited_endings(&self) -> bool {
+        self.calls.jobs.values().flatten().any(|job| self.is_inherited(job))
+    }
+
     pub(crate) fn drop_inherited_endings(&mut self) {
         #[cfg(test)]
         if self.mistake == Some(Mistake::KeepInheritedEndings) {
             return;
         }
-        for (task, queue) in &mut self.calls.jobs {
+        let mut jobs = take(&mut self.calls.jobs);
+        for (task, queue) in &mut jobs {
             for job in queue {
-                match job.goal {
-                    // It goes at once, or a relay would resume it.
-                    Goal::End(_) => self
-                        .outputs
-                        .extend(self.endings.saved.remove(task).map(|_| Key::Ending(task.clone()).remove())),
-                    Goal::Withdraw(it) if it.boot != self.config.boot => self.withdrawals.remove(task),
-                    _ => continue,
+                if !self.is_inherited(job) {
+                    continue;
                 }
-                *job = Job::new(Goal::Confirm, None);
+                // It goes at once, or a relay would resume it.
+                match std::mem::replace(job, Job::new(Goal::Confirm, None)).goal {
+                    Goal::End(_) => drop(self.endings.saved.remove(task)),
+                    _ => drop(self.withdrawals.open.remove(task)),
+                }
+                self.rewrite_notes(task);
+                self.calls.answers.push(Output::Dropped(task.clone()));
                 self.calls.stirred.insert(task.clone());
                 self.endings.stir(task);
             }
         }
+        self.calls.jobs = jobs;
     }
 
     /// Saves how the first job that ends each task's present grant does so.
     pub(crate) fn save_endings(&mut self) {
         for task in take(&mut self.endings.stirred) {
-            let (mut ending, key) = (self.endings_of(&task).flatten().next(), Key::Ending(task.clone()));
+            let mut ending = self.endings_of(&task).flatten().next();
             // The grant may be long over, or a copy's.
             if ending
                 .take_if(|it| self.endings.saved.get(&task) != Some(it) && !self.knows_own_grants())
@@ -148,11 +176,16 @@ impl Claims {
                 self.endings.stir(&task);
             }
             if self.endings.saved.get(&task) != ending.as_ref() {
-                self.outputs.push_back(ending.map_or_else(|| key.remove(), |ending| key.save(&ending)));
                 match ending {
-                    Some(ending) => self.endings.saved.insert(task.clone(), ending),
-                    None => self.endings.saved.remove(&task),
-                };
+                    Some(ending) => {
+                        self.endings.saved.insert(task.clone(), ending);
+                        self.sync_notes(&task);
+                    }
+                    None => {
+                        self.endings.saved.remove(&task);
+                        self.rewrite_notes(&task);
+                    }
+                }
             }
             for (place, is_saved) in self.are_saved(&task).into_iter().enumerate() {
                 let job = &mut self.calls.jobs.get_mut(&task).expect("it has jobs")[place];
@@ -202,6 +235,11 @@ impl Claims {
     #[cfg(test)]
     pub(crate) fn plant_mistake(&mut self, mistake: Option<Mistake>) {
         self.mistake = mistake;
+        if mistake == Some(Mistake::ForgetWithdrawals) {
+            self.withdrawals.open.clear();
+            self.calls.jobs.clear();
+            self.resume_endings();
+        }
         for job in self.calls.jobs.values_mut().flatten() {
             match &mut job.goal {
                 Goal::End(ending) => ending.mistake = mistake,

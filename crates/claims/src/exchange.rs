@@ -29,10 +29,10 @@ impl Claims {
             self.enter(roster.clone());
         }
         let was_current = self.peers.current(from).is_some();
-        let own_boots = self.peers.own_boots();
         let linked = self.peers.follow(from, boot, &message);
-        if self.peers.own_boots() > own_boots {
-            self.note_foreign_boot();
+        let foreign = self.peers.take_foreign();
+        if !foreign.is_empty() {
+            self.note_foreign_boots(foreign);
         }
         if linked && !was_current {
             self.calls.stir_all(); // Votes that were in doubt may count again.
@@ -92,6 +92,9 @@ impl Claims {
                 Item::Present((asker, asked, number)) if (asker, asked) == (me, self.config.boot) => {
                     self.hear_presence(from, number)
                 }
+                Item::Confirmers(node, boots) => {
+                    boots.into_iter().for_each(|it| self.confirmers.learn(node, it))
+                }
                 Item::Notice(roster, prefix) => self.notices.hear(roster, &prefix),
                 Item::Ack(..)
                 | Item::Hail(..)
@@ -119,6 +122,9 @@ impl Claims {
         }
         let (me, known) = (self.config.me, self.tasks.get(task).chosen_value());
         self.tasks.merge(me, task, fact);
+        if self.is_unsettled(task, &self.tasks.get(task)) {
+            self.note_view(task);
+        }
         // The grant may be a copy's. Its fingerprint need not have come along, but it precedes a majority's next acknowledgements.
         let grant = self.tasks.get(task).chosen_value().grant_of(me);
         if grant.is_some() && grant != known.grant_of(me) && fact.ballot().boot != self.config.boot {
@@ -149,13 +155,14 @@ impl Claims {
 
     /// Saves what has changed, and broadcasts what there is to say. `must_speak` sends even a bare header.
     pub(crate) fn speak(&mut self, must_speak: bool) {
-        let (is_voter, is_relay) = (self.role() == Role::Voter, self.role() == Role::Relay);
+        let is_winding_up = self.takes_part() || self.tasks.has_announcements();
+        let (is_voter, is_relay) = (self.role() == Role::Voter, self.role() == Role::Relay && !is_winding_up);
         let is_due = self.snapshot_at() <= self.now || self.succession.just_entered && self.keeps_tasks();
-        // A relay speaks only to mend a chain, to testify or to wind up. It has left out much by then, so it starts its own afresh.
-        let proposes = self.tasks.has_announcements() || self.is_winding_up() && self.barriers.is_due();
-        let is_mute =
-            is_relay && !is_due && !proposes && !self.peers.has_unsaid_gaps() && !self.witness.has_unsaid();
-        let snapshot = !is_mute && (is_relay || self.sent.is_none() || is_due);
+        // A relay speaks only to mend a chain or to testify. It has left out much by then, so it starts its own afresh.
+        let is_mute = is_relay && !is_due && !self.peers.has_unsaid_gaps() && !self.witness.has_unsaid();
+        let has_spoken =
+            self.sent.is_some_and(|it| it.boot == self.config.boot || self.role() != Role::Relay);
+        let snapshot = !is_mute && (is_relay || !has_spoken || is_due);
         let mut items = Vec::new();
         self.tasks.say_due(&mut items);
         if snapshot {
@@ -169,6 +176,7 @@ impl Claims {
         self.peers.say(snapshot, if is_waiting { told | self.roster.voters() } else { told }, &mut items);
         self.capacities.say(self.config.me, snapshot, &mut items);
         self.generations.say(snapshot, told, &mut items);
+        self.confirmers.say(snapshot, told, &mut items);
         items.extend(self.excused.drain(..).map(|(node, boot)| Item::Excused(node, boot)));
         self.retirements.say(snapshot, &mut items);
         self.notices.say(snapshot, &mut items);
@@ -209,10 +217,10 @@ impl Claims {
             self.sent = Some(position);
             self.outputs.push_back(Key::Sent.save(&(position, self.until_snapshot)));
         }
-        self.tasks.save(&mut self.outputs);
         // A disk that has a boot or a generation has also drawn the consequences for its grants.
         self.save_endings();
-        self.withdrawals.save(&mut self.outputs);
+        self.save_tasks();
+        self.confirmers.save(&mut self.outputs);
         self.shared_fences.save(&mut self.outputs);
         self.retirements.save(&mut self.outputs);
         self.capacities.save(&mut self.outputs);

@@ -42,8 +42,10 @@ pub struct Context<'a> {
     pub proposal: Option<&'a Roster>,
     /// Whether this node's own vote counts.
     pub votes: bool,
-    /// Whether a copy of this node would hear of this boot's fingerprint.
+    /// Whether a copy or an old disk of this node would hear of this boot, and where it runs.
     pub may_hold: bool,
+    /// Whether it is the task's [turn](crate::turns) to start a round.
+    pub has_turn: bool,
     /// Whether the next roster may close the task's name.
     pub may_soon_close: bool,
     /// The highest fencing number with which a copy of this node may hold the task, or 0.
@@ -60,6 +62,8 @@ pub enum Step {
     Wait(Time),
     /// Until the next roster, which this node must see to.
     AwaitRoster,
+    /// Until it may start a round.
+    AwaitTurn,
     /// Merge and broadcast this, then step again.
     Say(Fact),
     Finish(Outcome),
@@ -146,6 +150,11 @@ impl Job {
         };
     }
 
+    /// Whether it has started a round, and no value has been chosen since.
+    pub fn has_open_round(&self, register: &Register) -> bool {
+        self.round.as_ref().is_some_and(|round| Some(round.ballot) > register.chosen_ballot())
+    }
+
     pub fn has_barrier(&self) -> bool {
         self.barrier.is_some()
     }
@@ -226,6 +235,9 @@ impl Job {
     }
 
     fn start_round(&mut self, register: &Register, context: &Context) -> Step {
+        if !context.has_turn {
+            return Step::AwaitTurn;
+        }
         let Some(round) = Ballot::next_round(context.roster.number, register.promised) else {
             return Step::Wait(Time::NEVER);
         };

@@ -78,6 +78,8 @@ pub struct Peers {
     peers: Vec<Peer>,
     has_copy: bool,
     unsaid_boots: BTreeSet<(NodeId, BootId)>,
+    /// The other boots of this node that have been news since they were last [taken](Self::take_foreign).
+    foreign: Vec<BootId>,
     unsaved_heads: NodeSet,
     /// The teammates whose snapshots this node waits for.
     gaps: NodeSet,
@@ -98,6 +100,7 @@ impl Peers {
             peers: Vec::new(),
             has_copy: false,
             unsaid_boots: BTreeSet::new(),
+            foreign: Vec::new(),
             unsaved_heads: NodeSet::EMPTY,
             gaps: NodeSet::EMPTY,
             unsaid_gaps: NodeSet::EMPTY,
@@ -133,7 +136,12 @@ impl Peers {
     pub fn learn_boot(&mut self, node: NodeId, boot: BootId) {
         if self.peer_mut(node).boots.insert(boot) {
             self.unsaid_boots.insert((node, boot));
+            self.foreign.extend((node == self.me && boot != self.boot).then_some(boot));
         }
+    }
+
+    pub fn take_foreign(&mut self) -> Vec<BootId> {
+        take(&mut self.foreign)
     }
 
     pub fn own_boots(&self) -> u32 {
@@ -321,7 +329,7 @@ impl Peers {
     /// Heads go last: a disk that has one also has everything that the messages up to it taught.
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
         for (node, peer) in (0..).map(NodeId).zip(&mut self.peers) {
-            peer.boots.save(node, outputs);
+            peer.boots.save(node, Key::Boots, outputs);
         }
         let unsaved = take(&mut self.unsaved_heads);
         let heads = self.heads().filter(|(node, _)| unsaved.contains(*node));

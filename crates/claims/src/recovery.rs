@@ -9,7 +9,7 @@
 //! A first log says that its node has no past. If the team knows of one all the same, the directory has been handed out
 //! twice, and the robot with the other copy may be working on this node's tasks.
 
-use rille_types::{NodeSet, Role};
+use rille_types::{BootId, NodeSet, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::saved::Key;
@@ -71,7 +71,7 @@ impl Claims {
     /// Takes an operator's word that this disk has all that its node has ever said. Returns whether that has ended a wait.
     pub fn vouch_for_disk(&mut self) -> bool {
         let was_waiting = self.past == Past::Whole
-            && !self.lacks_boots
+            && !self.is_found_behind
             && matches!(self.obstacle(), Some(Obstacle::Recovering(..) | Obstacle::NoRecovery));
         self.is_vouched_for |= was_waiting;
         self.woken |= was_waiting;
@@ -93,10 +93,18 @@ impl Claims {
         }
     }
 
-    /// Notes that a boot of this node has been heard of which did not run on this disk.
-    pub(crate) fn note_foreign_boot(&mut self) {
-        self.lacks_boots = true;
-        self.drop_inherited_endings();
+    /// The host has found that this node has done more than its disk shows. A boot that has recovered has made up for that.
+    pub fn find_behind(&mut self) {
+        if !self.recovered && !std::mem::replace(&mut self.is_found_behind, true) {
+            self.outputs.push_back(Key::Behind.save(&()));
+            self.woken = true;
+        }
+    }
+
+    /// Notes that boots of this node have been heard of which did not run on this disk.
+    pub(crate) fn note_foreign_boots(&mut self, boots: Vec<BootId>) {
+        self.find_behind();
+        self.note_missed(boots);
         if self.past == Past::First {
             self.set_past(Past::SecondFirst);
         }
@@ -166,6 +174,7 @@ impl Claims {
     /// Takes that word, from the operator or through a teammate.
     pub(crate) fn excuse_lost_disk(&mut self) {
         if matches!(self.past, Past::Lost | Past::LostInLastBoot) {
+            self.find_behind();
             self.set_past(Past::Whole);
         }
     }
@@ -184,6 +193,10 @@ impl Claims {
         };
         if has_ended {
             self.set_past(Past::Whole);
+        }
+        if self.recovered_while_open && std::mem::take(&mut self.is_found_behind) {
+            self.outputs.push_back(Key::Behind.remove());
+            self.woken = true;
         }
     }
 

@@ -5,17 +5,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::own_grants::OwnGrants;
 use crate::peers::Head;
-use crate::register::Register;
 use crate::roster::Roster;
 use crate::wire::{decode, encode};
-use crate::{Claims, Output, SNAPSHOT_SPACING};
+use crate::{Claims, Output, SNAPSHOT_SPACING, notes};
 
 /// Names an entry of the saved state.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Key {
     /// The position of this node's last message, followed by the bytes until its next snapshot. Up to 0.6.0 there was no such number.
     Sent,
-    /// A task's register.
+    /// A task's register, followed by its [notes](crate::notes) if it has any.
     Task(String),
     /// A boot that this node knows of, up to 0.3.0. The value is empty.
     Boot(NodeId, BootId),
@@ -37,14 +36,20 @@ pub enum Key {
     Unwitnessed,
     /// The grants that may still come of this disk's claims. It is there until the disk has taken over.
     Asked,
-    /// The release or completion of a task that has yet to reach a majority.
+    /// The release or completion of a task that has yet to reach a majority, in 0.8.0.
     Ending(String),
     /// While tasks have yet to be renewed: the boots that have known that from their start. 0.8.0 listed the tasks instead.
     SharedFences,
-    /// The rounds of a claim that has been given up, until a majority has that.
+    /// The rounds of a claim that has been given up, until a majority has that, in 0.8.0.
     Withdrawal(String),
     /// The number of a roster, and the prefixes that the next may close.
     Notices,
+    /// One page of the [confirmers](crate::confirmers) of a node.
+    Confirmers(NodeId, u32),
+    /// The boots that this disk has heard of too late for its endings.
+    Missed,
+    /// The disk has been found to be behind after a start, and has yet to recover. The value is empty.
+    Behind,
 }
 
 impl Key {
@@ -71,11 +76,6 @@ impl Claims {
         if let Key::Retirement(node) = decode(key)? { Some(node) } else { None }
     }
 
-    /// The task whose release, completion or withdrawal an entry is, if it is one. The host should make that durable at once.
-    pub fn ended_task(key: &[u8]) -> Option<String> {
-        if let Key::Ending(task) | Key::Withdrawal(task) = decode(key)? { Some(task) } else { None }
-    }
-
     /// Takes back one entry. `None` if it is unreadable or does not fit the team.
     pub(crate) fn restore(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
         match decode(key)? {
@@ -84,13 +84,14 @@ impl Claims {
                 (self.sent, self.until_snapshot) = (Some(position), left);
             }
             Key::Task(task) => {
-                let fits = |register: &Register| {
-                    register.facts().all(|fact| fact.fits(&self.config, NodeId::PLACES))
-                };
-                self.tasks.restore(task, decode(value).filter(fits)?);
+                let (register, notes) = notes::parse(value)?;
+                register.facts().all(|fact| fact.fits(&self.config, NodeId::PLACES)).then_some(())?;
+                self.tasks.restore(task.clone(), register);
+                self.restore_notes(&task, notes);
             }
             Key::Boot(node, _)
             | Key::Boots(node, _)
+            | Key::Confirmers(node, _)
             | Key::Head(node)
             | Key::Retirement(node)
             | Key::Generation(node)
@@ -110,8 +111,17 @@ impl Claims {
             Key::Capacity(node) => self.capacities.restore(node, decode(value)?),
             Key::Unwitnessed => self.unwitnessed = decode(value)?,
             Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
-            Key::Ending(task) => self.endings.restore(task, decode(value)?),
-            Key::Withdrawal(task) => drop(self.withdrawals.open.insert(task, decode(value)?)),
+            Key::Ending(task) => {
+                self.endings.restore(task.clone(), decode(value)?);
+                self.apart.insert(task);
+            }
+            Key::Withdrawal(task) => {
+                self.withdrawals.open.insert(task.clone(), decode(value)?);
+                self.apart.insert(task);
+            }
+            Key::Confirmers(node, page) => self.confirmers.restore_page(node, page, decode(value)?),
+            Key::Missed => self.confirmers.restore_missed(decode(value)?),
+            Key::Behind => self.is_found_behind = true,
             Key::SharedFences => self.shared_fences.restore(decode(value).unwrap_or_default()),
             Key::Notices => self.notices.restore(decode(value)?),
             Key::Past => self.past = decode(value)?,

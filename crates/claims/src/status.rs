@@ -117,7 +117,8 @@ impl Claims {
                 self.teammates() - repliers,
             ),
             () => {
-                let job = self.calls.jobs.values().find_map(|queue| queue.front());
+                let running = self.calls.turns.any().and_then(|task| self.calls.jobs.get(task));
+                let job = running.into_iter().chain(self.calls.jobs.values()).find_map(|queue| queue.front());
                 let answered = match (self.barriers.awaited(), job) {
                     (Some(barrier), _) => self.barriers.acks(barrier, &self.peers),
                     (None, job) => job?.answered(&self.peers, &self.barriers),

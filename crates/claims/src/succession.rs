@@ -83,7 +83,7 @@ impl Claims {
         let is_open = self.successor().is_none();
         #[cfg(test)]
         let is_open = is_open || self.mistake == Some(Mistake::VoteWhenClosed);
-        is_open && (self.takes_part() || self.is_winding_up())
+        is_open && self.takes_part()
     }
 
     /// Starts a round for the next roster if one is due. Every voter does so for a retirement, and for a proposal that

@@ -6,11 +6,10 @@ use std::ops::Bound::{Included, Unbounded};
 
 use rille_types::NodeId;
 
+use crate::Closed;
 use crate::register::{Ballot, Register};
-use crate::saved::Key;
 use crate::succession::ROSTER;
 use crate::wire::{Fact, Item};
-use crate::{Closed, Output};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Tasks {
@@ -103,8 +102,11 @@ impl Tasks {
         }
     }
 
-    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
-        let unsaved = take(&mut self.unsaved).into_iter();
-        outputs.extend(unsaved.map(|task| Key::Task(task.clone()).save(&self.registers[&task])));
+    pub fn mark_unsaved(&mut self, task: &str) {
+        self.unsaved.extend(self.has(task).then(|| task.into()));
+    }
+
+    pub fn take_unsaved(&mut self) -> BTreeSet<String> {
+        take(&mut self.unsaved)
     }
 }

@@ -133,6 +133,8 @@ pub enum Item {
     Present(Question),
     /// The roster that follows the one with this number may close this prefix.
     Notice(u32, String),
+    /// These boots of this node may have confirmed grants of earlier ones.
+    Confirmers(NodeId, Vec<BootId>),
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -196,6 +198,7 @@ impl Message {
             Item::Task(_, fact) => fact.fits(config, roster.size),
             Item::Boot(node, _)
             | Item::Boots(node, _)
+            | Item::Confirmers(node, _)
             | Item::Ack(node, ..)
             | Item::Retire(node, _)
             | Item::Generation(node, _)

@@ -7,7 +7,6 @@
 //! - The rules of [saved endings](crate::endings) hold for withdrawals too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
 use std::time::Duration;
 
 use rille_types::{BootId, Time};
@@ -15,11 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
-use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::value::Value;
-use crate::{Claims, Closed, Outcome, Output};
+use crate::{Claims, Closed, Outcome};
 
 /// The rounds in which one claim may have made a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,28 +57,14 @@ impl Withdrawal {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Withdrawals {
     pub open: BTreeMap<String, Withdrawal>,
-    unsaved: BTreeSet<String>,
+    /// The tasks on which a crash has cut such a claim off, and whose fresh value no job has seen since.
+    pub cut_off: BTreeSet<String>,
 }
 
 impl Withdrawals {
-    pub fn insert(&mut self, task: &str, withdrawal: Withdrawal) {
-        self.open.insert(task.into(), withdrawal);
-        self.unsaved.insert(task.into());
-    }
-
-    pub fn remove(&mut self, task: &str) {
-        self.unsaved.extend(self.open.remove_entry(task).map(|(task, _)| task));
-    }
-
     pub fn forget(&mut self, closed: &Closed) {
-        self.unsaved.extend(self.open.extract_if(.., |task, _| closed.covers(task)).map(|(task, _)| task));
-    }
-
-    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
-        outputs.extend(take(&mut self.unsaved).into_iter().map(|task| match self.open.get(&task) {
-            Some(withdrawal) => Key::Withdrawal(task).save(withdrawal),
-            None => Key::Withdrawal(task).remove(),
-        }));
+        self.open.retain(|task, _| !closed.covers(task));
+        self.cut_off.retain(|task| !closed.covers(task));
     }
 }
 
@@ -137,7 +121,8 @@ impl Claims {
             // It takes a new job, since the ballot of an intent may carry no other value.
             Some(withdrawal) => {
                 queue[place] = Job::new(Goal::Withdraw(withdrawal), None);
-                self.withdrawals.insert(&task, withdrawal);
+                self.withdrawals.open.insert(task.clone(), withdrawal);
+                self.sync_notes(&task);
             }
             // The node may have relied on this job to confirm an earlier grant.
             None if queue.len() == 1 => queue[place] = Job::new(Goal::Confirm, None),
@@ -153,9 +138,20 @@ impl Claims {
         if self.mistake == Some(Mistake::ListUnansweredGrants) {
             return false;
         }
-        let is_attempt = |job: &&Job| job.call.is_some_and(|call| self.calls.attempts.contains_key(&call));
-        let attempt = self.calls.jobs.get(task).and_then(|queue| queue.front()).filter(is_attempt);
-        let withdrawal = self.withdrawals.open.get(task).copied().or_else(|| attempt?.withdrawal());
+        let withdrawal = self.withdrawals.open.get(task).copied().or_else(|| self.attempted_rounds(task));
         withdrawal.is_some_and(|it| it.ends(value))
+    }
+
+    /// The rounds in which a claim that can still be given up may have made a grant.
+    pub(crate) fn attempted_rounds(&self, task: &str) -> Option<Withdrawal> {
+        let job = self.calls.jobs.get(task)?.front()?;
+        job.withdrawal().filter(|_| job.call.is_some_and(|call| self.calls.attempts.contains_key(&call)))
+    }
+
+    /// A job has seen the task's fresh value, so no earlier claim can change that any more.
+    pub(crate) fn settle_attempts(&mut self, task: &str) {
+        if self.withdrawals.open.remove(task).is_some() | self.withdrawals.cut_off.remove(task) {
+            self.rewrite_notes(task);
+        }
     }
 }

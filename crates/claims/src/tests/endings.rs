@@ -78,6 +78,11 @@ struct State {
     /// The request that the rover has called saved, unless a later move may have undone it.
     saved: Option<Request>,
     has_lost_disk: bool,
+    /// The rover has not recovered since then, and may not even know of the fault.
+    is_behind: bool,
+    is_unaware: bool,
+    /// A plain claim has had no answer, and stands until it is repeated.
+    has_standing_claim: bool,
     is_revoked: bool,
     calls: u8,
     boots: u32,
@@ -86,7 +91,19 @@ struct State {
 impl State {
     fn after(&self, step: Move) -> Option<Self> {
         let mut next = self.clone();
-        let Self { world, backup, saved, has_lost_disk, is_revoked, calls, boots } = &mut next;
+        let Self {
+            world,
+            backup,
+            saved,
+            has_lost_disk,
+            is_behind,
+            is_unaware,
+            has_standing_claim,
+            is_revoked,
+            calls,
+            boots,
+        } = &mut next;
+        let was_claiming = world.oracle.open_calls().any(|call| call == (ROVER, &claim()));
         let mut ask = |node, request: Request| {
             *calls += 1;
             (*calls <= 7 && world.oracle.may_ask(node, &request, 2)).then(|| world.ask(node, request))
@@ -127,7 +144,7 @@ impl State {
                 world.boot(ROVER);
             }
             Wipe | Restore => {
-                (*boots, *has_lost_disk) = (*boots + 1, true);
+                (*boots, *has_lost_disk, *is_behind, *is_unaware) = (*boots + 1, true, true, step == Restore);
                 let blank = || Disk::default().showing(DiskState::Behind);
                 world.swap_disk(ROVER, if step == Wipe { blank() } else { backup.clone() });
                 world.boot(ROVER);
@@ -135,12 +152,15 @@ impl State {
             }
         }
         *is_revoked |= step == Revoke;
+        *has_standing_claim |= was_claiming && matches!(step, Restart | Reboot | Wipe | Restore);
+        *is_behind &= !world.claims(ROVER).has_caught_up();
+        *is_unaware &= *is_behind;
         let pending = world.claims(ROVER).pending();
         let is_claiming = pending.iter().any(|it| it.request.is_claim());
         // A withdrawal comes first, and stands for no request.
         let withdrawals = world.claims(ROVER).withdrawals.open.len();
         let stands = pending.into_iter().filter(|it| it.is_saved).nth(withdrawals).map(|it| it.request);
-        *saved = saved.take().or(stands).filter(|_| !(is_claiming || *has_lost_disk || *is_revoked));
+        *saved = saved.take().or(stands).filter(|_| !(is_claiming || *is_behind || *is_revoked));
         Some(next)
     }
 
@@ -158,6 +178,11 @@ impl State {
             Some(false) if holds(ROVER) && !is_ending => return Err("not listed".into()),
             _ => {}
         }
+        let is_omitted = is_listed == Some(false) && !self.is_unaware && !self.is_revoked;
+        if is_omitted && holds(ROVER) && !is_ending && self.saved.is_none() {
+            return Err("not listed after a disk fault".into());
+        }
+        let is_idle = !self.has_standing_claim && world.claims(ROVER).pending().is_empty();
         world.settle(world.team());
         if self.has_lost_disk {
             world.tell(ROVER, Claims::rule_out_copy);
@@ -181,6 +206,9 @@ impl State {
                 Ok(())
             };
         };
+        if is_omitted && is_idle && !self.has_lost_disk && held.iter().any(|(task, _)| task == "task-17") {
+            return Err("not listed after a crash".into());
+        }
         if held.len() > 1 {
             return Err("choices have made two grants".into());
         }
@@ -205,8 +233,18 @@ impl Model {
         world.boot(ROVER);
         world.settle(world.team());
         let backup = world.machine(ROVER).disk.clone();
-        let start =
-            State { world, backup, saved: None, has_lost_disk: false, is_revoked: false, calls: 0, boots: 0 };
+        let start = State {
+            world,
+            backup,
+            saved: None,
+            has_lost_disk: false,
+            is_behind: false,
+            is_unaware: false,
+            has_standing_claim: false,
+            is_revoked: false,
+            calls: 0,
+            boots: 0,
+        };
         let replay = |state: &State, path: &[Move]| {
             path.iter().fold(state.clone(), |it, step| it.after(*step).unwrap())
         };
@@ -250,6 +288,31 @@ fn renewal(depth: usize) -> Model {
 fn change_of_role(depth: usize) -> Model {
     let opening = vec![Claim, Settle(0b1111), Becomes(Role::Relay), Settle(0b1110), Release, Backup];
     let moves = vec![Claim, Becomes(Role::Member), Restart, Restore, Settle(0b1111), Settle(0b1110)];
+    Model { size: 4, opening, moves, depth, mistake: None }
+}
+
+/// The same, and it has rebooted.
+fn rebooted_relay(depth: usize) -> Model {
+    let model = change_of_role(depth);
+    Model { opening: [&model.opening[..], &[Reboot]].concat(), ..model }
+}
+
+/// Of four nodes, only the last knows of a boot of the rover's lost disk. The rover has since recovered, and holds the task.
+fn earlier_fault(trips: usize, depth: usize) -> Model {
+    let lost_boot = [vec![Restart], vec![Trip(0b1001); trips], vec![Wipe, Settle(0b0111)]].concat();
+    let opening = [&[Claim, Settle(0b1111)], &lost_boot[..], &[Claim, Settle(0b0111)]].concat();
+    let moves = vec![
+        Claim,
+        Complete,
+        Release,
+        RivalClaims,
+        Restart,
+        Backup,
+        Restore,
+        Trip(0b1001),
+        Settle(0b1110),
+        Settle(0b1111),
+    ];
     Model { size: 4, opening, moves, depth, mistake: None }
 }
 
@@ -312,7 +375,14 @@ fn assert_safe(models: impl IntoIterator<Item = Model>) {
 
 #[test]
 fn endings_and_renewals_are_safe_and_are_not_lost() {
-    assert_safe([endings(&[], 3), endings(&[Backup, Release], 3), renewal(3), change_of_role(5)]);
+    assert_safe([
+        endings(&[], 3),
+        endings(&[Backup, Release], 3),
+        renewal(3),
+        change_of_role(5),
+        rebooted_relay(3),
+        earlier_fault(2, 4),
+    ]);
 }
 
 #[test]
@@ -324,6 +394,8 @@ fn deep_endings_and_renewals() {
         endings(&[Backup, Release], depth),
         renewal(depth),
         change_of_role(depth + 2),
+        rebooted_relay(depth),
+        earlier_fault(2, depth + 1),
     ]);
 }
 
@@ -377,6 +449,8 @@ fn the_search_finds_each_mistake_in_endings_and_renewals() {
     assert_caught([
         (Mistake::EndAnyGrant, endings(&[Release, Backup], 4), "double grant"),
         (Mistake::KeepInheritedEndings, endings(&[Release, Backup, Wipe], 4), "double grant"),
+        (Mistake::AnyBootDropsEndings, earlier_fault(2, 2), "a saved request is lost"),
+        (Mistake::ConfirmUnannounced, endings(&[Release, Backup, Wipe], 4), "double grant"),
         (Mistake::RelayDropsEndings, change_of_role(6), "a saved request is lost"),
         (Mistake::EndNoRenewal, renewal(5), "a saved request is lost"),
         (Mistake::ForgetSharedFences, renewal(3), "a copy may have that number"),
@@ -416,4 +490,37 @@ fn a_node_alone_lists_its_tasks_and_saves_only_their_endings() {
     world.swap_disk(ROVER, Disk::default().showing(DiskState::Behind));
     world.boot(ROVER);
     assert_eq!(world.claims(ROVER).held(), None);
+}
+
+#[test]
+fn a_disk_that_is_found_behind_gives_no_list_and_saves_no_ending_until_it_has_recovered() {
+    let world = &mut World::settled(3, 1, None);
+    call(world, ROVER, claim());
+    world.boot(ROVER);
+    world.tell(ROVER, Claims::find_behind);
+    world.boot(ROVER);
+    world.ask(ROVER, complete());
+    assert_eq!((world.claims(ROVER).held(), world.claims(ROVER).pending()[0].is_saved), (None, false));
+    world.settle(world.team());
+    world.tell(ROVER, Claims::find_behind);
+    world.boot(ROVER);
+    assert_eq!(world.claims(ROVER).held(), Some(vec![]));
+}
+
+#[test]
+fn a_crash_costs_a_node_alone_its_list_only_amid_a_claim_that_could_have_been_given_up() {
+    for (request, gives_up, has_list) in
+        [(claim(), false, true), (choice(), false, true), (attempt(), true, true), (attempt(), false, false)]
+    {
+        let world = &mut World::settled(3, 1, None);
+        world.ask(ROVER, request);
+        world.oracle.attempts(ROVER).into_iter().filter(|_| gives_up).for_each(|it| world.give_up(ROVER, it));
+        for _ in 0..2 {
+            world.boot(ROVER);
+            assert_eq!(world.claims(ROVER).held().is_some(), has_list);
+        }
+        world.settle(world.team());
+        world.boot(ROVER);
+        assert!(world.claims(ROVER).held().is_some());
+    }
 }

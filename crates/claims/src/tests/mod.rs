@@ -11,6 +11,7 @@ mod places;
 mod random;
 mod revisions;
 mod roles;
+mod room;
 mod scripts;
 mod team_changes;
 mod world;

@@ -31,6 +31,10 @@ pub enum Mistake {
     EndNoRenewal,
     /// It is carried out by a disk that has missed a boot.
     KeepInheritedEndings,
+    /// Or it is dropped for a boot that has confirmed nothing.
+    AnyBootDropsEndings,
+    /// A boot confirms an earlier one's grant without becoming a confirmer.
+    ConfirmUnannounced,
     RelayDropsEndings,
     /// A restart ends the duty to renew.
     ForgetSharedFences,
@@ -231,9 +235,6 @@ impl World {
         let may_be_copy = machine.fingerprint.may_go_on(&machine.last_fingerprint);
         if mistake == Some(Mistake::ForgetSharedFences) {
             machine.disk.saved.remove(&encode(&Key::SharedFences));
-        }
-        if mistake == Some(Mistake::ForgetWithdrawals) {
-            machine.disk.saved.retain(|key, _| !matches!(decode(key), Some(Key::Withdrawal(_))));
         }
         let saved = machine.disk.saved.iter().map(|(key, value)| (&key[..], &value[..]));
         let mut claims = Claims::new(config, saved, machine.clock);
@@ -445,7 +446,7 @@ impl World {
                     self.verdict = self.verdict.clone().and(self.oracle.answered(call, &outcome));
                     self.answers[node.index()] = Some(outcome);
                 }
-                Output::Changed(_) => {}
+                Output::Changed(_) | Output::Ending(_) | Output::Dropped(_) => {}
             }
         }
         self.machines.resize_with(self.roster.size, Rc::default);

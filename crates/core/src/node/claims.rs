@@ -290,10 +290,12 @@ impl Node {
                     if Claims::outlasts_damage(&key) {
                         self.store.repeat(Section::Claims, &key);
                     }
-                    if let Some(task) = Claims::ended_task(&key) {
-                        self.sync_ending(now, task);
-                    }
                 }
+                Output::Ending(task) => self.sync_ending(now, task),
+                Output::Dropped(task) => tracing::warn!(
+                    task,
+                    "a saved completion or release is dropped: this disk has missed a run of its node that may have taken the task up again"
+                ),
                 Output::Broadcast(message) => {
                     let no = self.store.own_run(self.schema.claims);
                     pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));

@@ -298,7 +298,10 @@ impl Node {
             match event {
                 StoreEvent::Damaged(no) => self.repair(now, no),
                 StoreEvent::ValuesLost => self.bar_older_values(),
-                StoreEvent::LostPast => self.bulk.level.fall_behind(&mut self.store),
+                StoreEvent::LostPast => {
+                    self.bulk.level.fall_behind(&mut self.store);
+                    self.claims.machine.find_behind();
+                }
                 StoreEvent::RoleChanged => {
                     let (bulk, cx) = self.bulk(now);
                     bulk.role_changed(&cx);

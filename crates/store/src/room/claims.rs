@@ -59,12 +59,10 @@ impl Store {
     /// The offset from which received claim messages are refused for want of room, if there is one.
     pub(super) fn claims_limit(&self, no: RunNo) -> Option<u64> {
         let run = &self[no];
-        // The last windows may pass the budget. They are what frees it.
-        let most = self.schema.team.disk_budget.map(|budget| budget.saturating_add(self.largest_record()));
-        let is_spent = self.log.is_disk_the_limit() || most.is_none_or(|most| self.log.used() > most);
         match () {
             () if !self.is_full(Class::MissionCritical) => None,
-            () if self.is_full(Class::Claims) && is_spent => Some(run.prefix()),
+            // A window may pass any budget, since it has the votes that free it.
+            () if self.is_full(Class::Claims) && self.log.is_disk_the_limit() => Some(run.prefix()),
             () => Some(
                 self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned))
                     + self.claims_window(),
