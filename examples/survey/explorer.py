@@ -21,7 +21,10 @@ def tasks_beyond(segment: str, task: str, onward: list[str]) -> dict[str, str]:
 
 def choose(client: rille.Client, tasks: dict[str, str], may_claim: bool) -> str | None:
     """Gives a frontier that is this rover's. `tasks` has the task of each, the nearest first."""
-    held = {task.name for task in client.held()}
+    try:
+        held = {task.name for task in client.held()}
+    except rille.CatchingUp:
+        return None  # The power has failed during a claim, and only the landers know how that went.
     for task in held.difference(tasks.values()):
         client.complete(task, wait=False)
     if may_claim and held.isdisjoint(tasks.values()) and (pick := client.claim_any(tasks.values(), within=3)):

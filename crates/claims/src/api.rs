@@ -262,6 +262,8 @@ pub enum Output {
     Broadcast(Vec<u8>),
     /// Answer the call with this number.
     Answer(u64, Outcome),
+    /// This call can be given up, and has made a grant with this fencing number. Once that is durable, [say so](crate::Claims::hand_over).
+    Granting(u64, u64),
     /// The release, completion or withdrawal of this task has just been saved. Make that durable at once.
     Ending(String),
     /// Warn that such a request has been dropped, since a boot that this disk has missed may have taken the task up again.

@@ -222,6 +222,13 @@ impl Claims {
                 }
                 Step::Finish(outcome) => {
                     let (goal, call) = (job.goal, job.call);
+                    if let (Some(call), &Outcome::Granted { fence }) = (call, &outcome)
+                        && self.may_withdraw(task, &self.tasks.get(task).chosen_value())
+                        && self.calls.awaits_sync(call, fence)
+                    {
+                        return;
+                    }
+                    let queue = self.calls.jobs.get_mut(task).expect("it has a queue");
                     queue.pop_front();
                     // An application that keeps giving up and asking again must not cost a round trip for each try.
                     if queue.len() > 1 && !queue[1].has_barrier() {

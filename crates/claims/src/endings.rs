@@ -90,8 +90,13 @@ impl Claims {
                 && !self.endings.has(task)
                 && !self.may_withdraw(task, &register.chosen_value())
         });
-        let is_complete = !self.tasks.iter().any(|(task, register)| self.is_unsettled(task, register));
-        (self.knows_own_grants() && is_complete).then(|| held.map(|(task, _)| self.view(task)).collect())
+        (self.knows_own_grants() && !self.has_unsettled_tasks())
+            .then(|| held.map(|(task, _)| self.view(task)).collect())
+    }
+
+    /// Whether only such a claim keeps it from giving its list.
+    pub fn has_unsettled_tasks(&self) -> bool {
+        self.knows_own_grants() && self.tasks.iter().any(|(task, register)| self.is_unsettled(task, register))
     }
 
     /// Whether the task may be this node's by a claim of another boot, and no caller will hear of that.

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A withdrawal names the rounds of one call, and ends no grant that another has made.
 //! - Only a caller gives a claim up. A crash withdraws nothing, since the answer may have been a grant.
+//! - A claim can be given up until its answer is handed over, which is only once its grant is durable.
 //! - Nobody is told that the node has a grant which may yet be withdrawn.
 //! - The rules of [saved endings](crate::endings) hold for withdrawals too.
 
@@ -17,7 +18,7 @@ use crate::job::{Goal, Job};
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::value::Value;
-use crate::{Claims, Closed, Outcome};
+use crate::{Claims, Closed, Outcome, Output};
 
 /// The rounds in which one claim may have made a grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,13 +77,32 @@ pub struct Attempt {
     pub task: Option<String>,
     /// For a [choice](crate::choices): the tasks that it has yet to try, the last one first.
     pub untried: Option<Vec<String>>,
+    pub grant: Option<Grant>,
+}
+
+/// The fencing number of a grant that an attempt has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Grant {
+    Unsynced(u64),
+    Durable(u64),
 }
 
 impl Calls {
     pub fn begin_attempt(&mut self, now: Time, call: u64, within: Option<Duration>) -> &mut Attempt {
         let deadline = within.map_or(Time::NEVER, |within| now + within);
         self.deadlines.insert((deadline, call));
-        self.attempts.entry(call).or_insert(Attempt { deadline, task: None, untried: None })
+        self.attempts.entry(call).or_insert(Attempt { deadline, task: None, untried: None, grant: None })
+    }
+
+    /// Whether the answer to a call must wait for the host's [word](Claims::hand_over), which this asks for.
+    pub fn awaits_sync(&mut self, call: u64, fence: u64) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&call) else { return false };
+        if attempt.grant == Some(Grant::Durable(fence)) {
+            return false;
+        } else if attempt.grant.replace(Grant::Unsynced(fence)) != Some(Grant::Unsynced(fence)) {
+            self.answers.push(Output::Granting(call, fence));
+        }
+        true
     }
 
     /// Has an attempt claim `task`.
@@ -94,10 +114,26 @@ impl Calls {
 
 impl Claims {
     /// Answers a [`ClaimWithin`](crate::Request::ClaimWithin) or a [`ClaimAny`](crate::Request::ClaimAny) with
-    /// [`Outcome::GivenUp`], unless it has an answer.
+    /// [`Outcome::GivenUp`], unless it has an answer. A [`Mine`](crate::Request::Mine) just ends.
     pub fn give_up(&mut self, now: Time, call: u64) {
         self.wake(now);
         self.give_up_attempt(call);
+        self.calls.inventories.retain(|it| it.call != call);
+    }
+
+    /// Takes the host's word that an [`Output::Granting`] is durable. If that grant still stands, the next outputs have its answer,
+    /// which waits for no other.
+    pub fn hand_over(&mut self, now: Time, call: u64, fence: u64) {
+        let is_due = |attempt: &&mut Attempt| attempt.grant == Some(Grant::Unsynced(fence));
+        let Some(attempt) = self.calls.attempts.get_mut(&call).filter(is_due) else { return };
+        attempt.grant = Some(Grant::Durable(fence));
+        self.calls.stirred.extend(attempt.task.clone());
+        self.wake(now);
+        self.tick(now);
+        self.calls
+            .attempts
+            .entry(call)
+            .and_modify(|it| _ = it.grant.take_if(|it| *it == Grant::Durable(fence)));
     }
 
     pub(crate) fn give_up_overdue(&mut self) {

@@ -73,10 +73,10 @@ impl Log {
         self.store.files.in_flight =
             Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
         self.usage.in_flight = bytes.len() as u64;
-        let reserve = self.reserve_after(self.usage.in_flight);
+        let rewritten = !writer.is_sealing() && self.copy_table(&mut writer.checkpoint, piece_bytes, seals);
+        let reserve =
+            self.reserve_after(self.usage.in_flight).min(self.reserve_beside_rewrite(&writer.checkpoint));
         let ahead = self.ahead_after(self.usage.in_flight + reserve);
-        let rewritten = !writer.is_sealing()
-            && writer.checkpoint.copy_table(&self.table, piece_bytes, seals, self.is_condensing);
         self.seal_soon |= rewritten;
         let seal = next_salt.map(|salt| self.seal(salt, rewritten, &mut writer));
         // One seal must end before the next begins, so it is not spread out if the new tail fills fast.

@@ -23,6 +23,7 @@ mod bad_blocks;
 mod check;
 mod commit;
 mod compact;
+mod condense;
 mod disk;
 mod format;
 mod lease;

@@ -64,7 +64,7 @@ fn segment_for(budget: u64) -> u64 {
 pub struct Usage {
     /// All files but the reserve, with the indexes that a seal has yet to write.
     files: u64,
-    reserve: u64,
+    pub reserve: u64,
     /// The disk's free space, and the room that the tail has beyond its length.
     free: u64,
     pub ahead: u64,
@@ -132,6 +132,11 @@ impl Log {
     /// Compacting a large segment may have to wait for that.
     pub fn least_reserve(&self) -> u64 {
         self.limits.reserve + self.limits.segment
+    }
+
+    /// The part of the reserve that only commits get, and no rewrite of the checkpoints.
+    pub fn kept_reserve(&self) -> u64 {
+        self.limits.reserve / 2
     }
 
     /// The most by which discarding could raise the [`room`](Self::room).
@@ -209,7 +214,8 @@ impl Log {
         if let Some(writer) = self.writer.as_ref().filter(|writer| !writer.is_sealing())
             && self.room() < bytes
             && self.covered == self.store.tail.name.number
-            && self.usage.free > self.usage.checkpoint_headroom + ROOM_FOR_SEAL
+            && self.free_space() > ROOM_FOR_SEAL
+            && self.room_beyond_rewrite(&writer.checkpoint).is_some()
             && writer.checkpoint.is_wasteful(&self.table)
         {
             self.seal_soon |= !writer.checkpoint.is_rewriting();
@@ -233,12 +239,12 @@ impl Log {
     pub(crate) fn reserve_after(&self, commit_bytes: u64) -> u64 {
         let step = (self.limits.reserve / 4).next_multiple_of(BLOCK).max(BLOCK);
         let size = self.room_in_budget().saturating_sub(commit_bytes).min(4 * step) / step * step;
-        if self.wants_room_of_reserve() { size.min(self.limits.reserve / 2) } else { size }
+        if self.wants_room_of_reserve() { size.min(self.kept_reserve()) } else { size }
     }
 
-    /// What the reserve has beyond the half that compaction never gets.
+    /// What the reserve has beyond the half that upkeep never gets.
     pub(crate) fn spare_reserve(&self) -> u64 {
-        self.usage.reserve.saturating_sub(self.limits.reserve / 2)
+        self.usage.reserve.saturating_sub(self.kept_reserve())
     }
 
     /// The same for the room that the tail keeps ahead, which is half as much at most.

@@ -138,7 +138,7 @@ impl Printable for Status {
         lines.extend(self.roster.as_ref().map(|roster| format!("voters   {}", voters(roster))));
         if self.is_anonymous {
             lines.push(
-                "hardware cannot be told from a copy's, so a reboot raises the fencing numbers of its tasks"
+                "hardware cannot be told from a copy's, so a clone gets its tasks, under higher fencing numbers"
                     .into(),
             );
         }

@@ -38,6 +38,9 @@ enum Move {
     Choose,
     /// The caller of the first open attempt or choice leaves.
     GiveUp,
+    /// From now on the rover's grants are handed over only at a `Sync`.
+    SlowDisk,
+    Sync,
     Release,
     Complete,
     RivalClaims,
@@ -113,6 +116,8 @@ impl State {
             Attempt => ask(ROVER, attempt())?,
             Choose => ask(ROVER, choice())?,
             GiveUp => world.give_up(ROVER, *world.oracle.attempts(ROVER).first()?),
+            SlowDisk => world.has_slow_disks = true,
+            Sync => world.finish_sync(ROVER).then_some(())?,
             RivalReleases => ask(RIVAL, release())?,
             Release => ask(ROVER, release())?,
             Complete => ask(ROVER, complete())?,
@@ -182,7 +187,9 @@ impl State {
         if is_omitted && holds(ROVER) && !is_ending && self.saved.is_none() {
             return Err("not listed after a disk fault".into());
         }
+        world.has_slow_disks = false;
         let is_idle = !self.has_standing_claim && world.claims(ROVER).pending().is_empty();
+        world.finish_sync(ROVER);
         world.settle(world.team());
         if self.has_lost_disk {
             world.tell(ROVER, Claims::rule_out_copy);
@@ -333,8 +340,16 @@ fn withdrawal_by_relay(depth: usize) -> Model {
     Model { opening, ..change_of_role(depth) }
 }
 
-fn attempts(depth: usize) -> [Model; 5] {
+/// A majority has granted the task, and the rover's disk has yet to sync that.
+fn unsynced_grant(call: Move, depth: usize) -> Model {
+    let moves = [Sync, GiveUp, Claim, Attempt, Complete, RivalClaims, Revoke, Restart, Reboot];
+    Model { opening: vec![SlowDisk, call, Settle(0b111)], ..model(&[], &moves, depth) }
+}
+
+fn attempts(depth: usize) -> [Model; 7] {
     [
+        unsynced_grant(Attempt, depth),
+        unsynced_grant(Choose, depth),
         withdrawals(&[Attempt], depth),
         withdrawals(&[Attempt, Trip(0b011), GiveUp, Backup], depth),
         withdrawal_by_relay(depth + 2),

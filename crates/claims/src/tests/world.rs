@@ -88,6 +88,8 @@ pub struct Machine {
     fingerprint: Fingerprint,
     /// That of its last boot that has recovered.
     last_fingerprint: Fingerprint,
+    /// The calls whose grants are being synced, with their fencing numbers.
+    granting: Vec<(u64, u64)>,
     clock: Time,
     boots: u32,
     calls: u64,
@@ -111,6 +113,8 @@ pub struct World {
     /// The disks that were lost or rolled back since the last moment when all such nodes had recovered.
     faulted: NodeSet,
     recovering_from_fault: NodeSet,
+    /// Whether answers wait for [`finish_sync`](Self::finish_sync).
+    pub has_slow_disks: bool,
     pub oracle: Oracle,
     /// The first broken promise.
     pub verdict: Verdict,
@@ -152,6 +156,7 @@ impl World {
             streams: BTreeMap::new(),
             faulted: NodeSet::EMPTY,
             recovering_from_fault: NodeSet::EMPTY,
+            has_slow_disks: false,
             oracle: Oracle::default(),
             verdict: Ok(()),
             answers: vec![None; size],
@@ -268,7 +273,8 @@ impl World {
     }
 
     pub fn crash(&mut self, node: NodeId) {
-        self.machine_mut(node).claims = None;
+        let machine = self.machine_mut(node);
+        (machine.claims, machine.granting) = (None, Vec::new());
         self.oracle.crashed(node);
     }
 
@@ -446,6 +452,7 @@ impl World {
                     self.verdict = self.verdict.clone().and(self.oracle.answered(call, &outcome));
                     self.answers[node.index()] = Some(outcome);
                 }
+                Output::Granting(call, fence) => machine.granting.push((call, fence)),
                 Output::Changed(_) | Output::Ending(_) | Output::Dropped(_) => {}
             }
         }
@@ -459,6 +466,22 @@ impl World {
                 self.faulted = NodeSet::EMPTY;
             }
         }
+        if !self.has_slow_disks {
+            self.finish_sync(node);
+        }
+    }
+
+    /// Has the node hand its grants over. Tells whether it had any.
+    pub fn finish_sync(&mut self, node: NodeId) -> bool {
+        if self.machine(node).granting.is_empty() {
+            return false;
+        }
+        let Machine { claims, granting, clock, .. } = self.machine_mut(node);
+        for (call, fence) in granting.drain(..) {
+            claims.as_mut().expect("the node is up").hand_over(*clock, call, fence);
+        }
+        self.run(node);
+        true
     }
 
     /// One one-way trip: each member of `group` hears all that the members have said so far. Tells if any did.

@@ -1,15 +1,16 @@
 //! Hosts the claims state machine (P7). Its messages are the records of a hidden `all` type, so they are saved,
 //! relayed and carried like any others.
 
+mod callers;
 mod endings;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rille_claims::{
-    Change, Claims, Config, DiskState, Fingerprint, Handover, Newcomer, Outcome, Output, Pending, Request,
-    Roster, Sighting, TaskState, TaskView,
+    Change, Claims, Config, DiskState, Fingerprint, Handover, Newcomer, Output, Pending, Request, Roster,
+    Sighting, TaskState, TaskView,
 };
 use rille_log::RunNo;
 use rille_store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
@@ -17,6 +18,7 @@ use rille_types::{NodeId, NodeSet, Role, Roles, Time};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
 
+use self::callers::OpenCall;
 use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
@@ -34,8 +36,12 @@ pub struct ClaimsHost {
     /// How far the machine has read. It is saved in the same commit as the machine's state.
     token: Token,
     watch: Watch,
-    /// The calls that have no answer yet, and whether theirs names a node that this boot does not know.
-    open: BTreeMap<u64, (Request, bool)>,
+    /// The calls that have no answer yet.
+    open: BTreeMap<u64, OpenCall>,
+    /// Those whose answers name a node that this boot does not know.
+    withheld: BTreeSet<u64>,
+    /// The one whose grant has just become durable.
+    handing_over: Option<u64>,
     /// Whether watchers have been told that this boot does not hear the whole team.
     is_outgrown: bool,
     /// The tasks that watchers take for this node's.
@@ -93,6 +99,8 @@ impl ClaimsHost {
             token,
             watch: Watch::default(),
             open: BTreeMap::new(),
+            withheld: BTreeSet::new(),
+            handing_over: None,
             is_outgrown: false,
             held: BTreeMap::new(),
             unsynced: BTreeMap::new(),
@@ -100,41 +108,25 @@ impl ClaimsHost {
     }
 
     pub fn poll_at(&self) -> Time {
-        self.machine.poll_at().min(self.machine.looks_at())
+        self.machine.poll_at().min(self.machine.looks_at()).min(self.withheld_until())
     }
 }
 
 impl Node {
     /// Answered by [`Notice::Claim`].
     pub fn claim(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
-        let call = self.admit_claim(&request)?;
+        let call = self.admit_claim(now, &request)?;
         self.claims.machine.request(now, call.0, request);
         self.step_claims(now);
         Ok(call)
     }
 
-    /// A [`Request::Retire`] that ends in [`Outcome::Spared`] if any node in reach hears `node`, or lacks part of its records.
+    /// A [`Request::Retire`] that ends in [`Spared`](rille_claims::Outcome::Spared) if any node in reach hears `node`, or lacks part of its records.
     pub fn retire_if_dead(&mut self, now: Time, node: NodeId) -> Result<CallId, Refusal> {
-        let call = self.admit_claim(&Request::Retire(node))?;
+        let call = self.admit_claim(now, &Request::Retire(node))?;
         self.claims.machine.retire_if_dead(now, call.0, node);
         self.step_claims(now);
         Ok(call)
-    }
-
-    /// Gives up a claim whose caller has left, if it [can be](Request::can_be_given_up) and has no answer yet.
-    pub fn give_up_claim(&mut self, now: Time, call: CallId) {
-        if self.claims.open.contains_key(&call.0) {
-            self.claims.machine.give_up(now, call.0);
-            self.step_claims(now);
-        }
-    }
-
-    /// Gives up all of those, since the node is about to stop.
-    pub(super) fn give_up_claims(&mut self, now: Time) {
-        let open = self.claims.open.iter().filter(|(_, (request, _))| request.can_be_given_up());
-        Vec::from_iter(open.map(|(call, _)| CallId(*call)))
-            .into_iter()
-            .for_each(|it| self.give_up_claim(now, it));
     }
 
     /// Ends a change of roles whose caller has given up, so that it cannot undo a later one.
@@ -160,7 +152,7 @@ impl Node {
         });
     }
 
-    fn admit_claim(&mut self, request: &Request) -> Result<CallId, Refusal> {
+    fn admit_claim(&mut self, now: Time, request: &Request) -> Result<CallId, Refusal> {
         self.check_application()?;
         for task in request.tasks() {
             if task.is_empty() {
@@ -187,7 +179,7 @@ impl Node {
             return Err(Refusal::Invalid(format!("the team has no node number {}", node.0)));
         }
         let call = self.next_call();
-        self.claims.open.insert(call.0, (request.clone(), false));
+        self.claims.open.insert(call.0, OpenCall::new(now, request));
         Ok(call)
     }
 
@@ -253,6 +245,7 @@ impl Node {
 
     /// Gives the machine the messages in `grown`, and does what it then asks.
     pub(super) fn run_claims(&mut self, now: Time, grown: &[RunNo]) {
+        self.give_up_withheld(now);
         if self.claims.machine.looks_at() <= now {
             self.look_for_retirees(now);
         }
@@ -301,15 +294,8 @@ impl Node {
                     pieces::cut(message.into()).for_each(|piece| self.store.append(no, &piece));
                     self.commits.within(now, Duration::ZERO);
                 }
-                // The call ends with the boot, once the driver has taken up the growth.
-                Output::Answer(call, outcome) if !self.knows(named_by(&outcome)) => {
-                    self.claims.open.entry(call).and_modify(|(_, is_withheld)| *is_withheld = true);
-                }
-                Output::Answer(call, outcome) => {
-                    self.claims.open.remove(&call);
-                    self.claims.watch.note_answer();
-                    self.commits.tell_after(now, Notice::Claim(CallId(call), outcome))
-                }
+                Output::Granting(call, fence) => self.commits.hand_over_after(now, call, fence),
+                Output::Answer(call, outcome) => self.answer_claim(now, call, outcome),
                 Output::Changed(task) => self.show_task(now, task),
             }
         }
@@ -501,29 +487,19 @@ impl Node {
             call.waiting_for &= self.schema.team.everyone();
             call.is_saved &= call.request.task().is_some_and(|task| self.is_ending_synced(task));
         }
-        let withheld = self.claims.open.values().filter(|(_, is_withheld)| *is_withheld);
-        pending.extend(withheld.map(|(request, _)| Pending {
-            request: request.clone(),
-            reason: "the answer names a newcomer, which this node has yet to take up".into(),
-            waiting_for: NodeSet::EMPTY,
-            is_saved: false,
-        }));
+        pending.extend(self.claims.withheld.iter().filter_map(|call| self.claims.open.get(call)).map(
+            |call| Pending {
+                request: call.request.clone(),
+                reason: "the answer names a newcomer, which this node has yet to take up".into(),
+                waiting_for: NodeSet::EMPTY,
+                is_saved: false,
+            },
+        ));
         pending
     }
 
     fn knows(&self, node: Option<NodeId>) -> bool {
         node.is_none_or(|node| node.index() < self.schema.team.nodes.len())
-    }
-}
-
-fn named_by(outcome: &Outcome) -> Option<NodeId> {
-    match *outcome {
-        Outcome::Refused { holder: node }
-        | Outcome::AlreadyCompleted { by: node }
-        | Outcome::StillHeld { holder: node, .. }
-        | Outcome::Spared { witness: node, .. }
-        | Outcome::Revoked { from: node, .. } => Some(node),
-        _ => None,
     }
 }
 

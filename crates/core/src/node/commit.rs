@@ -39,6 +39,8 @@ pub struct Commits {
     rested_at: Time,
     /// News that must not be told before what is staged now is durable.
     notices: Vec<Notice>,
+    /// The claims that are answered then, unless their callers have left, each with its fencing number.
+    grants: Vec<(u64, u64)>,
     /// The neighbours that have [prompted](super::prompts) for it.
     prompters: NodeSet,
     running: Option<Running>,
@@ -50,6 +52,7 @@ struct Running {
     urgent: rille_urgent::AfterCommit,
     writes: Vec<Accepted>,
     notices: Vec<Notice>,
+    grants: Vec<(u64, u64)>,
     prompters: NodeSet,
     probes: LoggedProbes,
 }
@@ -86,6 +89,11 @@ impl Commits {
         self.running.iter().flat_map(|running| &running.writes)
     }
 
+    pub fn hand_over_after(&mut self, now: Time, call: u64, fence: u64) {
+        self.grants.push((call, fence));
+        self.within(now, Duration::ZERO);
+    }
+
     pub fn tell_after(&mut self, now: Time, notice: Notice) {
         self.notices.push(notice);
         self.within(now, Duration::ZERO);
@@ -111,6 +119,7 @@ impl Node {
             urgent: self.urgent.begin_commit(now, &mut self.store),
             writes,
             notices: std::mem::take(&mut self.commits.notices),
+            grants: std::mem::take(&mut self.commits.grants),
             prompters: std::mem::take(&mut self.commits.prompters),
             probes: self.bulk.probes.take_logged(),
         });
@@ -137,7 +146,7 @@ impl Node {
     /// After an error, fail every open call, drop the node and open it again as a new boot.
     pub fn handle_commit(&mut self, now: Time, outcome: Committed) -> io::Result<()> {
         self.store.finish_commit(outcome)?;
-        let Running { started, ranges, urgent, writes, notices, prompters, probes } =
+        let Running { started, ranges, urgent, writes, notices, grants, prompters, probes } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
         self.store.note_living(now, &ranges);
@@ -150,6 +159,7 @@ impl Node {
             self.finish_write(now, write);
         }
         self.notices.extend(notices);
+        grants.into_iter().for_each(|(call, fence)| self.hand_over_grant(now, call, fence));
         self.finish_commands_commit(now);
         self.runs_grew(now, &grown);
         self.check_waits(&grown);

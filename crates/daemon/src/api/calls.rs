@@ -194,6 +194,9 @@ impl Calls {
     }
 }
 
+/// A node that restarts in range has learned by then what has become of a claim that its crash cut off.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+
 /// A call may have waited for a node that was frozen or down.
 fn time_left(called_us: Option<u64>, within_us: u64) -> Duration {
     let waited =
@@ -347,7 +350,8 @@ impl node_server::Node for Calls {
     async fn my_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
         self.task_order.begin_for_all().await;
         let state = TaskState::Held(self.shared.identity.me);
-        let (_, _, answer) = self.start(|node, now| node.claim(now, claims::Request::Mine))?;
+        let (boot, call, answer) = self.start(|node, now| node.claim(now, claims::Request::Mine))?;
+        let _list = Withdrawal(Wait { shared: &self.shared, boot, call }, Node::give_up_claim);
         match outcome_in(answer.await?)? {
             Outcome::Mine(held) => {
                 let views = held.into_iter().map(|(task, fence)| TaskView { task, state, fence });
@@ -358,6 +362,12 @@ impl node_server::Node for Calls {
     }
 
     async fn held_tasks(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
+        let deadline = tokio::time::Instant::now() + SETTLING_TIME;
+        while tokio::time::Instant::now() < deadline
+            && self.shared.with_boot(|boot, _| boot.node.has_unsettled_tasks())?
+        {
+            tokio::time::sleep(SETTLING_TIME / 40).await;
+        }
         // A release that was given up must not take a task away after it has been listed.
         self.task_order.begin_for_all().await;
         let held = self.shared.with_boot(|boot, _| boot.node.held())?.map_err(replies::refusal)?;

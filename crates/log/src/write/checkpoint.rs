@@ -167,6 +167,14 @@ impl Checkpoint {
             + CHECKPOINT_COPIES * (self.journal.len() + self.sealed_journal.len()) as u64
     }
 
+    /// The room that the new copies have yet to take, if a rewrite ends with the next seal.
+    pub fn room_to_rewrite(&self, table: &Table) -> u64 {
+        let whole = footprint_of_copies((table.bytes() + self.snapshot_bytes) as u32);
+        let missed = 2 * (self.journal.len() + self.sealed_journal.len()) as u64;
+        let begun = self.rewrite.as_ref().filter(|rewrite| rewrite.footprint() > 0);
+        begun.map_or(whole, |rewrite| 2 * rewrite.unwritten(table) + missed)
+    }
+
     /// Whether a rewrite would free an eighth of the room.
     pub fn is_wasteful(&self, table: &Table) -> bool {
         self.end as usize + self.journal.len() > (table.bytes() + self.snapshot_bytes) * 8 / 7 + SMALL

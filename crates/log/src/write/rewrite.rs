@@ -16,13 +16,15 @@ pub struct Rewrite {
     rest: Option<Vec<u8>>,
     /// Copied and not yet written, as encoded entries.
     piece: Vec<u8>,
+    /// The bytes of the pieces that have been written.
+    written: usize,
     /// The size of each new file. Zero until they exist.
     end: u32,
 }
 
 impl Rewrite {
     pub fn new() -> Self {
-        Self { rest: Some(Vec::new()), piece: Vec::new(), end: 0 }
+        Self { rest: Some(Vec::new()), piece: Vec::new(), written: 0, end: 0 }
     }
 
     pub fn has_whole_table(&self) -> bool {
@@ -32,6 +34,11 @@ impl Rewrite {
     /// The room that both new files take.
     pub fn footprint(&self) -> u64 {
         footprint_of_copies(self.end)
+    }
+
+    /// About how much of the table each has yet to get.
+    pub fn unwritten(&self, table: &Table) -> u64 {
+        table.bytes().saturating_sub(self.written).max(self.piece.len()) as u64
     }
 
     /// Takes about `bytes` more of the table, all of whose changes must be in this commit or an earlier one.
@@ -62,7 +69,7 @@ impl Rewrite {
             file.write_at(self.end.into(), &bytes)?;
             file.sync()?;
         }
-        self.end = end;
+        (self.end, self.written) = (end, self.written + piece.len());
         Ok(())
     }
 

@@ -89,6 +89,23 @@ fn a_large_table_is_not_written_again_at_every_seal() {
 }
 
 #[test]
+fn checkpoints_of_a_busy_table_do_not_fill_a_small_disk() {
+    for changes in [10, 100, 400] {
+        let disk = SimDisk::new(0);
+        disk.set_capacity(Some(12 << 20));
+        let mut log = open(&disk, None);
+        for commit in 0..60_000 / changes {
+            for number in commit * changes..(commit + 1) * changes {
+                log.put(&u64::to_be_bytes(number % 5000), &[(number / 5000) as u8; 290]);
+            }
+            log.commit(0).unwrap();
+        }
+        assert!(log.room() > 5 << 20, "{changes}: {}", log.room());
+        assert_eq!(open(&disk, None).entries_from(&[]).filter(|(_, value)| value[0] == 11).count(), 5000);
+    }
+}
+
+#[test]
 fn small_commits_go_on_when_another_process_fills_the_disk() {
     let disk = SimDisk::new(0);
     let mut log = open(&disk, None);

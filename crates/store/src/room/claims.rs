@@ -29,11 +29,16 @@ pub fn count_room_of_tasks(log: &Log) -> u64 {
 impl Store {
     /// What to tell teammates, who were last told `said`. A disk's figure has a margin, so that it seldom changes.
     pub fn capacity(&self, said: Capacity) -> Capacity {
-        let bytes = self.disk_bytes();
+        let bytes = self.disk_for_names();
         let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
         let fresh = || Some(bytes / 8 * 7).filter(|_| bytes < SMALL_DISK);
         let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
         Capacity { budget: self.schema.team.disk_budget, disk }
+    }
+
+    /// Their checkpoints must be rewritten without the part of the reserve that is only for commits.
+    fn disk_for_names(&self) -> u64 {
+        self.disk_bytes().saturating_sub(self.log.kept_reserve())
     }
 
     /// What the log has, and may still take.
@@ -87,7 +92,8 @@ impl Store {
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
         let table = self.room.of_tasks;
-        let fill_disk = table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_bytes()) });
+        let fill_disk =
+            table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_for_names()) });
         if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk {
             return true;
         }

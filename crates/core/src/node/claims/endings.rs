@@ -11,7 +11,7 @@ use crate::{CallId, Refusal};
 impl Node {
     /// A [claim](Self::claim) call that is answered as soon as it is saved, if it releases or completes a task that is [held](Self::held).
     pub fn claim_until_saved(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
-        let (call, task) = (self.admit_claim(&request)?, request.task().cloned().unwrap_or_default());
+        let (call, task) = (self.admit_claim(now, &request)?, request.task().cloned().unwrap_or_default());
         self.claims.machine.request(now, call.0, request);
         self.claims.machine.answer_when_saved(&task, call.0);
         self.step_claims(now);
@@ -25,13 +25,19 @@ impl Node {
             return Err(Refusal::Retired);
         }
         let held = self.claims.machine.held().ok_or_else(|| {
-            let cause = match self.may_be_copy() {
-                true => "another robot may be working on this node's tasks: see its status",
-                false => "this node cannot tell which tasks it holds until enough voters have answered it",
+            let cause = match () {
+                () if self.may_be_copy() => "another robot may be working on this node's tasks: see its status",
+                () if self.has_unsettled_tasks() => "a claim from before this node's restart may have been granted, which only a majority can tell",
+                () => "this node cannot tell which tasks it holds until enough voters have answered it",
             };
             Refusal::CatchingUp(cause.into())
         })?;
         Ok(held.into_iter().filter_map(|task| self.shown(task)).collect())
+    }
+
+    /// Whether that list waits only for the outcome of an earlier boot's claim.
+    pub fn has_unsettled_tasks(&self) -> bool {
+        self.claims.machine.has_unsettled_tasks()
     }
 
     /// Has the next commit start at once, for an ending that has just been staged.
