@@ -129,21 +129,18 @@ class History:
         """A newcomer's first start counts too."""
         return any(event["node"] == node and since <= event["t"] <= until for event in self.all["disk"])
 
-    def renews(self, node: str, since: float, until: float, *, surely: bool = False) -> bool:
-        """Whether the node's host has rebooted in that time, on hardware that status calls anonymous."""
-        return any(since < t < until and (is_sure or not surely) for t, is_sure in self._renewals[node])
+    def renews(self, node: str, since: float, until: float) -> bool:
+        """Whether the node's host has rebooted in that time."""
+        return any(since < t < until for t in self._reboots[node])
 
     @cached_property
-    def _renewals(self) -> defaultdict[str, list[tuple[float, bool]]]:
-        """Each boot of a host has a clock of its own. It surely renews if status said so on both sides."""
-        renewals = defaultdict(list)
+    def _reboots(self) -> defaultdict[str, list[float]]:
+        """Each boot of a host has a clock of its own."""
+        reboots = defaultdict(list)
         boots = {(each["node"], each["clock"]): each["t"] for each in reversed(self.all["format"])}
         for (node, _), t in boots.items():
-            said = [(each["t"], each.get("anonymous")) for each in self.all["status"] if each["node"] == node]
-            around = [it for at, it in said if at < t][-1:] + [it for at, it in said if at > t][:1]
-            if any(around):
-                renewals[node].append((t, around == [True, True]))
-        return renewals
+            reboots[node].append(t)
+        return reboots
 
     def may_be_behind(self, node: str, t: float) -> bool:
         """Whether the node has had cause to catch up."""

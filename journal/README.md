@@ -86,6 +86,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 
 | entry | question | choice |
 | --- | --- | --- |
+| [claims-on-full-and-old-disks](claims-on-full-and-old-disks.md) | How does a full node end its tasks, and which missed boot voids an ending? | In batches, with no name saved twice. Only one that has confirmed a grant. |
 | [claims](claims.md) | How is a task granted once, with no leader? | Majority rounds, whose messages are records. |
 | [rosters](rosters.md) | How does the team change? | The next roster is chosen like a task's owner. |
 | [revisions](revisions.md) | How do a running team's types and budgets change? | The roster has them, and each node reopens. |

@@ -20,6 +20,7 @@ Where the disk is known to be behind, `held()` refuses and no request is called 
 No mechanism could be mended instead of the new saved key: calls were only ever in memory. An ending starts a commit at once, and is called saved only after that.
 
 A disk that hears of a boot that it has missed drops its inherited endings, even if that boot was a clone which was granted nothing. The task is then listed again.
+[Confirmers](claims-on-full-and-old-disks.md) have since narrowed that rule, and endings have moved into their tasks' entries.
 
 ## The two histories of a clone
 
@@ -45,6 +46,23 @@ So a renewed value says how far it was raised, in a new variant that other value
 **Cost.** One round for each held task after a reboot, only on such machines. A `revoke` with the old number is then refused, and names the holder.
 
 **What is left.** A copy of a machine's memory has its kernel's boot too, and is the same run to everybody. A clone that lost its log before its renewal kept the old number, [which is mended](bugs/claims/clone-keeps-number-after-lost-disk.md).
+
+## Renewing at every reboot
+
+The first row of that table was wrong: a robot does not know its disk again, only its serial number, and cards of one counterfeit batch share that. So now every boot of a kernel takes over and renews. Hardware only decides whether a disk that is behind waits for the operator.
+
+The grants are listed after the takeover and no longer at the start, which also covers an image from before the claim. A copy is told of a grant only by a majority, and the takeover's listeners meet that.
+So the list needs no margin for open rounds, and need not be saved: the duty and the boots that have known of it are enough.
+
+The random clones found one mistake on the way. A claim whose intent was accepted went on after a second takeover, and announced a renewed number under the intent's ballot. Listing a task now starts its job over. Each of the four plays of clones then held in 30,000 seeds.
+
+**What no node can tell.**
+
+| one history | the other | what the node does |
+| --- | --- | --- |
+| A robot is switched off, and its only network card is swapped. | Its image boots on a second board with the same serial numbers and that card. | Disk, devices and frames are the same, so both keep the disk's tasks under higher numbers. Status warns. Waiting, as 0.7.0 did, would strand a repaired robot's tasks. |
+| A machine runs on. | Its memory is copied, and both run on. | The program already has its number, and asks nobody. If both make the same claim, they have one ballot. A run that hears of a round or a barrier that it has not begun stops, and renews after the operator's word. |
+| A node's process restarts. | It does so on a copy of the machine's memory. | The kernel's boot is the same. Renewing at each restart would cover this, but not the row above, and would change the numbers at every revision. Not built. |
 
 ## The check
 

@@ -961,3 +961,8 @@ The test now waits until the founder's status lists the newcomer, and then deman
 
 `ended-files-fill-budget` copied a running node's folder of files. Once in CI the node renamed a draft between the listing and the copy, and the set-up failed.
 The node is now frozen for the copy. The workload and the verdict are unchanged.
+
+## Fencing numbers after a reboot
+
+Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
+The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.

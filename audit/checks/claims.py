@@ -192,7 +192,7 @@ class _Task:
         told = [(call, fence) for call, fence in self._told if call["node"] == node]
         for (first, old), (second, new) in itertools.pairwise(told):
             history, tenure = self._history, self._tenure_throughout(first)
-            if new <= old and history.renews(node, answered(first), second["t"], surely=True):
+            if new <= old and history.renews(node, answered(first), second["t"]):
                 yield f"{node} still has fence {new} at {second['t']:.3f}, which a copy may have"
             elif (
                 new != old

@@ -95,7 +95,6 @@ async def _status(application: Application) -> None:
             revision=status.revision,
             added=[kind.name for kind in status.types if kind.name.startswith(team.ADDED)],
             voting=status.voting,
-            anonymous=status.is_anonymous,
             catching_up=list(status.catching_up),
             disk_used=status.disk_used,
             budget=application.team.budget,

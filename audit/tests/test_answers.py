@@ -117,41 +117,33 @@ def test_a_prefix_is_closed_only_while_free_and_then_for_good(steps: list[str], 
     assert story.broken() == (set() if is_true else {"P7"})
 
 
-def rebooted(*, clock: str = "second", is_anonymous: bool = True) -> Story:
+def rebooted(*, clock: str = "second") -> Story:
     """`a` holds the task with fence 2, and then has this clock."""
     story = Story()
     story.note("a", "format", clock="first")
-    story.status("a", anonymous=is_anonymous)
     story.task("a", "claim", "Granted", fence=2)
     story.note("a", "format", clock=clock)
-    story.status("a", anonymous=is_anonymous)
     return story
 
 
 @pytest.mark.parametrize("clock", ["first", "second"])
-@pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("fences", [(2, 2), (3, 3), (2, 3), (3, 4)])
-def test_just_a_reboot_of_unproven_hardware_raises_the_fence_of_a_grant(
-    clock: str, is_anonymous: bool, fences: tuple[int, int]
-) -> None:
-    story = rebooted(clock=clock, is_anonymous=is_anonymous)
+def test_just_a_reboot_raises_the_fence_of_a_grant(clock: str, fences: tuple[int, int]) -> None:
+    story = rebooted(clock=clock)
     story.call("a", "mine", {"tasks": {"task": fences[0]}})
     story.task("a", "claim", "Granted", fence=fences[1])
     story.task("a", "release", "Done")
     story.task("b", "claim", "Granted", fence=5)
-    right = (3, 3) if clock == "second" and is_anonymous else (2, 2)
+    right = (3, 3) if clock == "second" else (2, 2)
     assert story.broken() == (set() if fences == right else {"P7"})
 
 
-@pytest.mark.parametrize("is_anonymous", [False, True])
 @pytest.mark.parametrize("named", [1, 3, 4, 9])
-def test_after_a_reboot_only_a_revocation_of_the_renewed_fence_frees_the_task(
-    is_anonymous: bool, named: int
-) -> None:
-    story = rebooted(is_anonymous=is_anonymous)
+def test_after_a_reboot_only_a_revocation_of_the_renewed_fence_frees_the_task(named: int) -> None:
+    story = rebooted()
     story.call("c", "revoke", None, task="task", fence=named, reopen=False)
     story.task("b", "claim", "Granted", fence=4)
-    assert story.broken() == (set() if is_anonymous and named == 3 else {"P7"})
+    assert story.broken() == (set() if named == 3 else {"P7"})
 
 
 @pytest.mark.parametrize(("age", "given", "is_true"), [(0.5, 1, True), (0.5, 0, False), (1.5, 0, True)])

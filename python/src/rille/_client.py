@@ -316,7 +316,7 @@ class AsyncClient:
 
         It returns at once, and is no grant: a task may have been taken away unheard. Each is "unconfirmed"
         until a majority has answered this boot. A node that knows that it may be behind, or a copy, raises
-        `CatchingUp`.
+        `CatchingUp`. So does one that has crashed during a claim, if it cannot learn the outcome in 2 s.
         """
         return tasks_from(await self._connection.call("HeldTasks", proto.Empty(), proto.Tasks))
 
