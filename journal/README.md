@@ -46,6 +46,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [closing-tasks](closing-tasks.md) | How does a team forget finished tasks? | The roster lists closed prefixes, whose names are never granted again. |
 | [survey-example](survey-example.md) | How should six rovers share a tube? | Each passage is two tasks, and only the landers vote. |
 | [commands-and-their-callers](commands-and-their-callers.md) | How does a caller withdraw a command, even by dying? | It is released only while its caller waits. |
+| [callers-that-leave](callers-that-leave.md) | How does a node learn in time that a caller has left during a pause? | After a stall the API runs first, for a share of that stall. |
 | [tail-room](tail-room.md) | How is a copy in place noticed after a power cut, without a second sync? | It frees the room that the tail keeps beyond its end, or fills its hole. |
 | [waiting-for-pruning](waiting-for-pruning.md) | Should a write wait for the room that history takes? | A patch does that, and is not in the product. |
 | [fingerprints](fingerprints.md) | How is a clone told from a restore? | By its hardware and its path. |

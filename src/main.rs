@@ -91,7 +91,8 @@ commands! {
 
 fn main() -> ExitCode {
     let cli: Cli = rille_program::arguments();
-    // The log has a thread, so this comes first.
+    // The log has a thread, so these come first.
+    rille_program::heed_children();
     if matches!(cli.command, Command::Node(_)) {
         rille_daemon::keep_freed_memory();
     }

@@ -88,3 +88,16 @@ client.write("finding", "last", b""), wait(other.status())
 assert [findings.next().key for _ in range(3)] == ["child", "asyncio", "last"]
 """
     assert run(alone, program) == ["first", "child", "asyncio", "last"]
+
+
+def test_the_event_loops_of_one_client_leave_no_connections_behind(alone: Node) -> None:
+    program = """
+client, other = rille.AsyncClient(sys.argv[1]), asyncio.new_event_loop()
+counts = []
+for _ in range(50):
+    asyncio.run(client.status())
+    other.run_until_complete(client.status())
+    counts.append(len(os.listdir("/proc/self/fd")))
+assert counts[-1] == counts[0], counts
+"""
+    run(alone, program)

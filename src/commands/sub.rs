@@ -9,14 +9,15 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use rille_client::{Client, Error, Event, Start, Subscription, Token};
+use anyhow::{Context, Result, bail};
+use rille_client::{Client, Error, Start, Subscription, Token};
 use rille_program::interruption_or_hangup;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use super::client::handler::Handler;
 use super::client::stdout::Stdout;
-use super::client::{Output, Target, program};
+use super::client::{Output, Target};
 
 /// Each acknowledgement is a commit, and commits wear flash.
 const ACKNOWLEDGE_EVERY: Duration = Duration::from_secs(1);
@@ -31,9 +32,9 @@ pub struct Args {
     /// The types. Without any, every type but those for files
     #[arg(value_name = "TYPE")]
     kinds: Vec<String>,
-    /// Run this for each record instead, with the payload as its input, and with RILLE_TYPE, RILLE_KEY, RILLE_ORIGIN and
-    /// RILLE_EVENT: `record`, `deletion` or `gap`. With --json, its input is the object. If it fails the command stops, and
-    /// a cursor gives that record again
+    /// Run this for each record instead, with the payload as its input, and with RILLE_TYPE, RILLE_KEY, RILLE_ORIGIN,
+    /// RILLE_VERSION and RILLE_EVENT: `record`, `deletion`, `prefix-deletion` or `gap`. With --json, its input is the object.
+    /// If it fails the command stops, and a cursor gives that record again
     #[arg(last = true)]
     program: Vec<OsString>,
     /// Skip what the node holds already
@@ -62,28 +63,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
         match (&args.delete_cursor, &args.cursor) {
             (Some(cursor), _) => client.delete_cursor(cursor).await?,
             (_, Some(cursor)) => follow_cursor(&client, cursor, &args).await?,
-            _ => drop(follow(open(&client, &args).await?, &args, None, pending(), |_| {}).await?),
+            _ => drop(follow(&client, open(&client, &args).await?, &args, None, pending(), |_| {}).await?),
         }
         Ok(ExitCode::SUCCESS)
     })
 }
 
 async fn open(client: &Client, args: &Args) -> Result<Subscription> {
-    let mut kinds = args.kinds.clone();
-    if kinds.is_empty() {
-        kinds.extend(
-            client.status().await?.types.into_iter().filter(|kind| !kind.files).map(|kind| kind.name),
-        );
-    }
     let start = match &args.cursor {
         Some(cursor) => Start::Cursor(cursor.clone()),
         None if args.now => Start::Now,
         None => Start::beginning(),
     };
-    Ok(if args.no_follow {
-        client.replay(kinds, start).await?
-    } else {
-        client.subscribe(kinds, start).await?
+    Ok(match (&args.kinds[..], args.no_follow) {
+        ([], no_follow) => client.subscribe_to_all(start, no_follow).await?,
+        (kinds, true) => client.replay(kinds, start).await?,
+        (kinds, false) => client.subscribe(kinds, start).await?,
     })
 }
 
@@ -103,7 +98,7 @@ async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()>
     };
     let passed = |token: &Token| taken.borrow_mut().clone_from(token);
     let outcome = tokio::select! {
-        outcome = follow(subscription, args, Some(&stdout), interruption_or_hangup()?, passed) => outcome,
+        outcome = follow(client, subscription, args, Some(&stdout), interruption_or_hangup()?, passed) => outcome,
         unsaved = async {
             loop {
                 sleep(ACKNOWLEDGE_EVERY).await;
@@ -153,6 +148,7 @@ struct LastEvent {
 /// Hands events over until there are no more or `stop` is ready, and tells `passed` how far they have been taken.
 /// With `stdout`, a line counts only once it has been read.
 async fn follow(
+    client: &Client,
     mut subscription: Subscription,
     args: &Args,
     stdout: Option<&Arc<Stdout>>,
@@ -172,7 +168,10 @@ async fn follow(
         left -= 1;
         // Lines go on another thread, because a reader that stalls must not keep signals from being heeded.
         let mut handover = if !args.program.is_empty() {
-            run_program(args, &event, &lines)?
+            let client =
+                if args.no_follow { client.clone() } else { client.clone().with_patience(Duration::MAX) };
+            let handler = Handler { words: args.program.clone(), is_json: args.output.json, client };
+            tokio::spawn(handler.run(event, lines))
         } else if let Some(stdout) = stdout.cloned() {
             spawn_blocking(move || Ok(stdout.hand_over(&lines)?))
         } else {
@@ -198,28 +197,4 @@ async fn follow(
     }
     passed(subscription.token());
     Ok(None)
-}
-
-/// `line` is how the event would be printed.
-fn run_program(args: &Args, event: &Event, line: &[u8]) -> Result<JoinHandle<Result<()>>> {
-    let (what, id, key, payload) = match event {
-        Event::Record(record) => ("record", &record.id, &record.key[..], &record.payload[..]),
-        Event::Deletion(it) if it.is_prefix => ("prefix-deletion", &it.id, &it.key[..], &[][..]),
-        Event::Deletion(deletion) => ("deletion", &deletion.id, &deletion.key[..], &[][..]),
-        Event::Gap(place) => ("gap", place, "", &[][..]),
-    };
-    let subject = format!("stopped at a {what} of {:?} from {:?} with the key {key:?}", id.kind, id.origin);
-    let mut program = if args.output.json {
-        program::start(&args.program, line, |command| command)?
-    } else {
-        ensure!(!key.contains('\0'), "{subject}: RILLE_KEY cannot hold that, so use --json");
-        let variables = [
-            ("RILLE_EVENT", what),
-            ("RILLE_TYPE", &id.kind),
-            ("RILLE_ORIGIN", &id.origin),
-            ("RILLE_KEY", key),
-        ];
-        program::start(&args.program, payload, |command| command.envs(variables))?
-    };
-    Ok(tokio::spawn(async move { program::demand_success(program.wait().await?).context(subject) }))
 }

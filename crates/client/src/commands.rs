@@ -92,6 +92,13 @@ impl Client {
             Ok(reply) if reply.was_not_run => Err(Error::OutcomeUnknown(format!(
                 "{NOT_RUN}: {to} has not replied in time, and has not taken it"
             ))),
+            Ok(CommandReply { expires_us: Some(expires), suspended_us, .. })
+                if clock::has_passed(Duration::from_micros(expires), clock::suspended_by(suspended_us)) =>
+            {
+                Err(Error::OutcomeUnknown(format!(
+                    "the reply of {to} has expired before this program could take it"
+                )))
+            }
             Ok(CommandReply { payload, may_be_cut, .. }) => {
                 Ok(CheckedReply { payload: payload.ok_or_else(silence)?, may_be_cut })
             }

@@ -1,7 +1,7 @@
 //! The socket between a node and a client, as both ends use it.
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -53,6 +53,10 @@ impl Socket {
     /// Makes the other end's writes fail.
     pub fn stop_reading(&self) {
         let _ = shutdown(&self.incoming, Shutdown::Read);
+    }
+
+    pub(crate) fn number(&self) -> RawFd {
+        self.incoming.as_raw_fd()
     }
 
     pub(crate) fn stop_writing(&self) {

@@ -39,10 +39,7 @@ impl Client {
         kinds: impl IntoIterator<Item: AsRef<str>>,
         start: Start,
     ) -> Result<Subscription> {
-        let mut subscription = Subscription::new(self, kinds, false);
-        subscription.open(start).await?;
-        subscription.client.connection.patience = Duration::MAX;
-        Ok(subscription)
+        Subscription::new(self, kinds, false).start(start).await
     }
 
     /// Like [`subscribe`](Self::subscribe), but ends once the node has no more to deliver.
@@ -51,9 +48,15 @@ impl Client {
         kinds: impl IntoIterator<Item: AsRef<str>>,
         start: Start,
     ) -> Result<Subscription> {
-        let mut subscription = Subscription::new(self, kinds, true);
-        subscription.open(start).await?;
-        Ok(subscription)
+        Subscription::new(self, kinds, true).start(start).await
+    }
+
+    /// Subscribes to, or replays, every type but those for files, for `rille sub`. That includes those which a revision adds.
+    #[doc(hidden)]
+    pub async fn subscribe_to_all(&self, start: Start, until_caught_up: bool) -> Result<Subscription> {
+        Subscription { has_all_kinds: true, ..Subscription::new(self, [""; 0], until_caught_up) }
+            .start(start)
+            .await
     }
 
     /// Moves a named cursor to `token`, and returns once that is fsynced.
@@ -87,6 +90,8 @@ pub struct Subscription {
     /// Has a connection of its own.
     client: Client,
     kinds: Vec<String>,
+    /// Whether those are listed anew for each boot of the node.
+    has_all_kinds: bool,
     until_caught_up: bool,
     /// Covers exactly the events that have left `received`.
     token: Token,
@@ -108,6 +113,7 @@ impl Subscription {
         Self {
             client: client.separate(),
             kinds: kinds.into_iter().map(|kind| kind.as_ref().to_owned()).collect(),
+            has_all_kinds: false,
             until_caught_up,
             token: Token::default(),
             received: Vec::new().into_iter(),
@@ -118,6 +124,14 @@ impl Subscription {
             is_second_pass: false,
             given: Given::default(),
         }
+    }
+
+    async fn start(mut self, start: Start) -> Result<Self> {
+        self.open(start).await?;
+        if !self.until_caught_up {
+            self.client.connection.patience = Duration::MAX;
+        }
+        Ok(self)
     }
 
     /// The next event. Only a [`replay`](Client::replay) ends, with `None`. Cancelling this call loses nothing.
@@ -251,6 +265,7 @@ impl Subscription {
             Start::Cursor(name) => subscribe_request::Start::Cursor(name),
             Start::Now => subscribe_request::Start::Now(proto::Empty {}),
         };
+        self.kinds = self.present_kinds().await?;
         let request = &SubscribeRequest {
             kinds: self.kinds.clone(),
             start: Some(start),
@@ -266,10 +281,21 @@ impl Subscription {
         });
         let suspended = clock::suspended();
         let (first, stream) = open.await?;
+        // A revision that comes after this look ends the stream.
+        let stream = (self.kinds == self.present_kinds().await?).then_some(stream);
         self.token = first.start.ok_or(Error::BadAnswer("starting token"))?.into();
         self.received = first.events.into_iter();
-        (self.stream, self.messages, self.suspended) = (Some(stream), 1, suspended);
+        (self.stream, self.messages, self.suspended) = (stream, 1, suspended);
         Ok(())
+    }
+
+    async fn present_kinds(&self) -> Result<Vec<String>> {
+        if !self.has_all_kinds {
+            return Ok(self.kinds.clone());
+        }
+        // The subscription's own connection may be full of its events.
+        let types = self.client.separate().status().await?.types;
+        Ok(types.into_iter().filter(|kind| !kind.files).map(|kind| kind.name).collect())
     }
 
     /// A bounded share of the floors. `next_received` applies all of them.

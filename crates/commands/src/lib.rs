@@ -15,7 +15,7 @@ mod window;
 use std::time::Duration;
 
 pub use inbox::{CURSOR, Command, Inbox, Next};
-use rille_core::{Event, Node, RecordId, Refusal};
+use rille_core::{Event, Node, Record, RecordId, Refusal};
 use rille_types::{MAY_BE_CUT, NodeId, Policy, Team, TypeId};
 pub use window::Appetite;
 
@@ -71,9 +71,10 @@ pub fn reply_key(team: &Team, command: RecordId) -> String {
     format!("reply/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
 }
 
-/// The payload of an event, if it is the addressee's reply with this [key](reply_key), and whether it may be cut.
-pub fn reply_in(event: Event, addressee: NodeId, key: &str) -> Option<(bytes::Bytes, bool)> {
+/// The record of an event, if it is the addressee's reply with this [key](reply_key), and whether it may be cut.
+pub fn reply_in(event: Event, addressee: NodeId, key: &str) -> Option<(Record, bool)> {
     let reply = event.record.filter(|record| record.id.origin == addressee)?;
     let rest = reply.key.strip_prefix(key).filter(|rest| ["", MAY_BE_CUT].contains(rest))?;
-    Some((reply.payload, rest == MAY_BE_CUT))
+    let may_be_cut = rest == MAY_BE_CUT;
+    Some((reply, may_be_cut))
 }

@@ -15,6 +15,7 @@ use crate::clock::Alarm;
 use crate::commits::Commits;
 use crate::directory::Identity;
 use crate::growth::Growth;
+use crate::hangups::Hangups;
 use crate::heap;
 use crate::link::Link;
 use crate::revisions::Uptake;
@@ -32,6 +33,7 @@ pub struct Driver {
     link: Link,
     alarm: Alarm,
     commits: Commits,
+    hangups: Hangups,
     trim_at: Time,
     growth: Growth,
     revisions: Uptake,
@@ -58,6 +60,7 @@ impl Driver {
         let (alarm, commits) = (Alarm::new(shared.clock)?, Commits::new()?);
         Ok(Self {
             revisions: Uptake::new(&shared.identity),
+            hangups: Hangups::new(shared.clock),
             shared,
             link,
             alarm,
@@ -99,6 +102,7 @@ impl Driver {
 
     async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<End> {
         loop {
+            self.hangups.heed().await;
             let (wake_at, more_frames) = self.turn();
             let problems = (self.growth.problem.clone(), self.revisions.problem.clone());
             let grown = self.growth.take_up(&self.shared)?;
@@ -124,7 +128,7 @@ impl Driver {
                 ready = self.link.readable() => ready?,
                 rang = self.alarm.ring_at(wake_at) => rang?,
                 outcome = self.commits.finished() => {
-                    if let Err(error) = self.take_outcome(outcome) {
+                    if let Err(error) = self.take_outcome(outcome).await {
                         return Ok(End::CommitFailed(error));
                     }
                 }
@@ -170,7 +174,8 @@ impl Driver {
         self.shared.set_link_problems(problems.cloned().collect());
     }
 
-    fn take_outcome(&self, outcome: Committed) -> io::Result<()> {
+    async fn take_outcome(&mut self, outcome: Committed) -> io::Result<()> {
+        self.hangups.heed().await;
         let take = |boot: &mut Boot, now| boot.node.handle_commit(now, outcome);
         self.shared.with_boot(take).expect("only the driver ends a boot")
     }
@@ -182,7 +187,7 @@ impl Driver {
             self.turn();
             if self.commits.is_running() {
                 let outcome = self.commits.finished().await;
-                self.take_outcome(outcome)?;
+                self.take_outcome(outcome).await?;
             }
         }
         let _ = self.shared.with_boot(|boot, _| boot.hand_out_notices());

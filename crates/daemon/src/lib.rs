@@ -16,6 +16,7 @@ mod episodes;
 mod files;
 mod fingerprint;
 mod growth;
+mod hangups;
 mod heap;
 mod key_change;
 mod keys;

@@ -30,6 +30,19 @@ pub fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Lets this program learn how its children end. One that inherits an ignored or blocked SIGCHLD cannot. Call it before any thread starts.
+#[allow(unsafe_code)]
+pub fn heed_children() {
+    let mut signals = std::mem::MaybeUninit::uninit();
+    // SAFETY: no handler is set, and `sigemptyset` initialises the set.
+    unsafe {
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGCHLD);
+        libc::sigprocmask(libc::SIG_UNBLOCK, signals.as_ptr(), std::ptr::null_mut());
+    }
+}
+
 /// Says why the program ends.
 pub fn failure(error: anyhow::Error) -> ExitCode {
     note(terminal::safe_lines(format_args!("error: {error:#}")));

@@ -27,7 +27,7 @@ impl Urgent {
         let posts = std::mem::take(&mut self.board).into_posts();
         Legacy {
             schema: self.schema.clone(),
-            suspends: self.suspends,
+            suspends: self.suspends.clone(),
             feeds: std::mem::take(&mut self.feeds),
             streams: posts.filter(|post| self.schema[post.record.id.kind].policy == Policy::All).collect(),
         }
@@ -35,7 +35,7 @@ impl Urgent {
 
     /// Must come before the first frame.
     pub fn take_legacy(&mut self, now: Time, store: &mut Store, legacy: Legacy) {
-        if !self.suspends.match_those(legacy.suspends) {
+        if !self.suspends.match_those(&legacy.suspends) {
             return;
         }
         // A revision may have given the types other numbers.

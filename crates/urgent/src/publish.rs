@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rille_link::clock::SUSPEND_ERROR;
 use rille_link::{AllLinks, GOOD_DELIVERY, Links};
 use rille_store::Store;
 use rille_types::{DEADLINE, NodeId, NodeSet, Policy, Time, TypeId};
@@ -191,10 +190,9 @@ impl Urgent {
 
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
     pub fn publish(&mut self, now: Time, mut record: Record, coder: Option<Coder>, mut born: Time) {
-        if self.suspends.follow(born) {
-            suspends::age(&mut record);
-            born = born - SUSPEND_ERROR;
-        }
+        let error = self.suspends.error_since(born);
+        suspends::age(&mut record, error);
+        born = born - error;
         let id = record.id;
         match coder.map(|coder| Outgoing { record: record.clone(), coder, born: born.0 as i64, since: born })
         {

@@ -18,15 +18,15 @@ const LEAST_SUSPEND: Duration = Duration::from_millis(10);
 /// A node that has not looked at its clock while the host ran for this long may have missed a suspend.
 const LONGEST_LOOK_AWAY: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Suspends {
     clock: Option<u64>,
     /// The clock's time in suspend that has been allowed for.
     total: Duration,
     /// The kernel's count of them then, if it keeps one.
     count: u32,
-    /// When the last was noticed.
-    ended: Time,
+    /// When this boot has noticed some, and how many.
+    noticed: Vec<(Time, u32)>,
     /// When this boot last looked.
     looked: Option<Time>,
 }
@@ -35,7 +35,7 @@ impl Suspends {
     pub(super) fn load(store: &Store, clock: Option<u64>) -> Self {
         let saved: Option<((Option<u64>, _), _)> = store.load_extended(Section::UrgentBoots, KEY);
         let ((_, total), count) = saved.filter(|((name, _), _)| *name == clock).unwrap_or_default();
-        Self { clock, total, count, ended: Time::ZERO, looked: None }
+        Self { clock, total, count, noticed: Vec::new(), looked: None }
     }
 
     /// The most suspends that can have been mismeasured since the last call. A kernel that errs by a second counts in seconds.
@@ -44,28 +44,31 @@ impl Suspends {
         if grown < LEAST_SUSPEND {
             return 0;
         }
-        (self.total, self.ended) = (total, now);
+        self.total = total;
         let most = match count() {
             Some(count) => count.saturating_sub(std::mem::replace(&mut self.count, count)),
             None if looked.is_some_and(|looked| now <= looked + grown + LONGEST_LOOK_AWAY) => 1,
             None => u32::MAX,
         };
-        most.clamp(1, errors_in(grown))
+        let new = most.clamp(1, errors_in(grown));
+        self.noticed.push((now, new));
+        new
     }
 
     /// Whether another boot's times mean the same here.
-    pub(super) fn match_those(&self, other: Self) -> bool {
+    pub(super) fn match_those(&self, other: &Self) -> bool {
         self.clock.is_some() && self.clock == other.clock && self.total < other.total + LEAST_SUSPEND
     }
 
-    /// Whether there has been one since `time`.
-    pub(super) fn follow(&self, time: Time) -> bool {
-        time < self.ended
+    /// The most that the clock can have missed since `time`. A boot's first count can have suspends from before that.
+    pub(super) fn error_since(&self, time: Time) -> Duration {
+        let later = self.noticed.iter().rev().take_while(|(at, _)| time < *at);
+        later.map(|&(at, count)| SUSPEND_ERROR * count.min(errors_in(at - time))).sum()
     }
 }
 
-pub(super) fn age(record: &mut Record) {
-    record.expires = record.expires.map(|expires| expires - SUSPEND_ERROR);
+pub(super) fn age(record: &mut Record, error: Duration) {
+    record.expires = record.expires.map(|expires| expires - error);
 }
 
 impl Urgent {
@@ -91,7 +94,7 @@ impl Urgent {
             part.expires = part.expires - error;
         }
         let records = self.board.records_mut().chain(self.staged.iter_mut().map(|post| &mut post.record));
-        records.for_each(|record| record.expires = record.expires.map(|expires| expires - error));
+        records.for_each(|record| age(record, error));
         let longest = self.schema.ids().filter_map(|kind| Some(self.schema[kind].limits?.expiry)).max();
         for _ in 0..new.min(errors_in(longest.unwrap_or_default())) {
             self.thinning.values_mut().for_each(|thinning| thinning.age());

@@ -33,7 +33,7 @@ pub struct Outgoing {
 impl Outgoing {
     /// Allows for a [suspend](super::suspends).
     pub fn age(&mut self) {
-        super::suspends::age(&mut self.record);
+        super::suspends::age(&mut self.record, SUSPEND_ERROR);
         self.born -= SUSPEND_ERROR.as_micros() as i64;
     }
 

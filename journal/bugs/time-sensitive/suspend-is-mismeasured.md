@@ -13,7 +13,7 @@ A listener loosens an anchor by a second if it dates a frame after its arrival, 
 **What remains.** A record that is already in a client, or a write that is still there.
 
 **Several suspends** counted as one if the node was stopped or frozen meanwhile. It now reads their number from `/sys/power/suspend_stats/success`. Where it cannot, and has not looked for 2 s of running time, it takes one for each second of suspend.
-To date the records as after a power cut instead would lose the short-lived ones, and all of a rover that wakes alone. No host here has that file, so its reading is untested. A write that is on its way to the disk still loses only one second.
+To date the records as after a power cut instead would lose the short-lived ones, and all of a rover that wakes alone. No host here has that file, so its reading is untested. A write that was on its way to the disk lost only one second, until [a later fix](unsaved-write-loses-one-second-for-many-suspends.md).
 
 **Dates across a power cut** had the same error if a clock on their way was suspended. Each reading now has its clock's count of suspends, and a date loses a second for each that it crosses.
 Taking off all of a clock's suspends would be simpler, but costs a laptop that has had a hundred 100 s. A host that has been suspended sends the count, in 2 bytes a frame.

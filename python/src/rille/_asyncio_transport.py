@@ -93,8 +93,14 @@ class _Channel:
     def _receive(self) -> None:
         try:
             self.wire.receive()
+            self._hand_out()
         except (Broken, Invalid) as error:
-            return self.close(error)
+            self.close(error)
+        except BaseException:
+            self.close(Broken("a signal has interrupted the connection"))
+            raise
+
+    def _hand_out(self) -> None:
         while self.wire.turns:
             if request := self._announced.pop(number := self.wire.turns.popleft(), None):
                 self._uploads[number] = memoryview(request)
@@ -137,7 +143,7 @@ class _Call:
     def __init__(self, channel: _Channel, number: int, is_stream: bool) -> None:
         self.channel, self._number, self.is_stream = channel, number, is_stream
         self._replies: deque[Reply] = deque()
-        self._held = 0
+        self._held = self.reads = 0
         self._waiter: asyncio.Future[None] | None = None
 
     def add(self, reply: Reply) -> None:
@@ -164,6 +170,7 @@ class _Call:
                     timer.cancel()
             if not self._replies:
                 raise TimeoutError(LATE)
+        self.reads += 1
         _, message, error = self._replies.popleft()
         if self.is_stream:
             self._held -= len(message or b"") + _OVERHEAD_BYTES
@@ -194,19 +201,29 @@ class AsyncioTransport:
     def __init__(self, node: Path) -> None:
         self._node = node
         self._channels: set[_Channel] = set()
-        self._common: _Channel | None = None
+        # The one that takes the new calls of each event loop.
+        self._common: dict[asyncio.AbstractEventLoop, _Channel] = {}
         self._is_closed = False
         weakref.finalize(self, _close_abandoned, self._channels)
 
     def _start(self, method: str, request: bytes, is_stream: bool) -> _Call:
-        if (common := self._common) and common.is_open and common.loop is asyncio.get_running_loop():
+        loop = asyncio.get_running_loop()
+        if (common := self._common.get(loop)) and common.is_open:
             # It may have ended since the loop last looked.
             with suppress(NotSent):
                 return common.start(method, request, is_stream)
         if self._is_closed:
             raise NotSent(CLOSED)
-        self._common = _Channel(self._node, self._channels)
-        return self._common.start(method, request, is_stream)
+        self._close_unused()
+        common = self._common[loop] = _Channel(self._node, self._channels)
+        return common.start(method, request, is_stream)
+
+    def _close_unused(self) -> None:
+        """Each `asyncio.run` has a loop of its own, and leaves a connection behind."""
+        for channel in self._channels.copy():
+            if channel.loop.is_closed() or not (channel.calls or channel.loop.is_running()):
+                channel.close()
+        self._common = {loop: channel for loop, channel in self._common.copy().items() if channel.is_open}
 
     async def call(self, method: str, request: bytes, timeout: float | None) -> bytes:
         if timeout == 0:

@@ -175,6 +175,7 @@ class _BlockingStream:
     def __init__(self, transport: BlockingTransport, wire: Wire) -> None:
         self._transport = transport
         self._wire: Wire | None = wire
+        self.reads = 0
         # Stays set if a signal's exception leaves the wire in the middle of a step.
         self._is_torn = False
 
@@ -186,6 +187,7 @@ class _BlockingStream:
         end = _end_of(timeout)
         while True:
             while wire.replies:
+                self.reads += wire.replies[0].call == _OWN
                 if (reply := wire.replies.popleft()).call == _OWN:
                     return _message_in(reply)
             if not (ready := _wait(wire, end)):

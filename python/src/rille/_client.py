@@ -71,7 +71,6 @@ class AsyncClient:
         """
         path = Path(os.environ.get("RILLE_NODE", ".") if node is None else node).absolute()
         self._connection = Connection(path, patience, self._transport)
-        self._line = _commands.Line()
         self._floors = Floors()
         self._streams: WeakSet[AsyncSubscription | AsyncClaimWatch | AsyncRequests | AsyncWant] = WeakSet()
 
@@ -214,7 +213,7 @@ class AsyncClient:
         the expiry is one. Silence raises `OutcomeUnknown`: the command may have been carried out. Giving up
         in any way withdraws the command, unless the node has released it to its addressee.
         """
-        return await _commands.call(self._connection, self._line, kind, to, payload, timeout)
+        return await _commands.call(self._connection, kind, to, payload, timeout)
 
     async def serve(self, kind: str) -> AsyncRequests:
         """Takes the commands of one type that are for this node. It waits out any restart of the node.

@@ -21,7 +21,7 @@ def suspended() -> float:
     )
 
 
-def suspended_by(message: proto.Record | proto.Command) -> float:
+def suspended_by(message: proto.Record | proto.Command | proto.CommandReply) -> float:
     """What a message of the node says of that. Up to version 0.7.0 it says nothing."""
     return message.suspended_us / 1e6 if message.HasField("suspended_us") else suspended()
 
@@ -30,3 +30,8 @@ def missed_since(then: float) -> float:
     """The most that `now` can have missed of however many suspends, since `suspended` gave `then`."""
     counted = suspended() - then
     return 0.0 if counted < _LEAST_SUSPEND else max(counted, _COARSEST_TICK)
+
+
+def earliest(micros: int, message: proto.Command | proto.CommandReply) -> float:
+    """From when on a time in a message of the node may have come."""
+    return micros / 1e6 - missed_since(suspended_by(message))

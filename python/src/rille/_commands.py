@@ -54,43 +54,42 @@ class Reply(bytes):
     """The server could not tell whether more was to come, as when `rille serve`'s program has left a job."""
 
 
-class Line:
-    """A client's commands that its node has yet to save, in the order of their calls."""
+async def _send_in_line(
+    connection: Connection, command: proto.NewCommand, deadline: Deadline, owner: ExitStack
+) -> tuple[bytes, Stream]:
+    """Has the node save a client's commands in the order of their calls."""
+    line, place = connection.state.line, object()
+    # A signal handler must not wait for the call that it has interrupted.
+    caller = threading.get_ident() if isinstance(connection.transport, BlockingTransport) else place
 
-    def __init__(self) -> None:
-        self._commands: dict[object, tuple[proto.NewCommand, object]] = {}
+    def stamped(sent_us: int | None) -> proto.NewCommand:
+        request = proto.NewCommand(sent_us=sent_us)
+        request.MergeFrom(command)
+        for other, (earlier, its_caller) in line.copy().items():
+            if other is place:
+                break
+            # A call whose event loop has stopped stays in the line beyond its time.
+            is_over = 0 < earlier.given_up_us <= now_us()
+            if (
+                (earlier.kind, earlier.to) == (command.kind, command.to)
+                and its_caller != caller
+                and not is_over
+            ):
+                request.follows_us = earlier.called_us
+        return request
 
-    async def send(
-        self, connection: Connection, command: proto.NewCommand, deadline: Deadline, owner: ExitStack
-    ) -> tuple[bytes, Stream]:
-        place = object()
-        # A signal handler must not wait for the call that it has interrupted.
-        caller = threading.get_ident() if isinstance(connection.transport, BlockingTransport) else place
-
-        def stamped(sent_us: int | None) -> proto.NewCommand:
-            request = proto.NewCommand(sent_us=sent_us)
-            request.MergeFrom(command)
-            for other, (earlier, its_caller) in self._commands.copy().items():
-                if other is place:
-                    break
-                if (earlier.kind, earlier.to) == (command.kind, command.to) and its_caller != caller:
-                    request.follows_us = earlier.called_us
-            return request
-
-        try:
-            self._commands[place] = command, caller
-            while True:
-                with suppress(Overtaken):
-                    return await in_order(
-                        partial(connection.open_once, "CallCommand", owner), stamped, deadline.left()
-                    )
-        finally:
-            self._commands.pop(place, None)
+    try:
+        line[place] = command, caller
+        while True:
+            with suppress(Overtaken):
+                return await in_order(
+                    partial(connection.open_once, "CallCommand", owner), stamped, deadline.left()
+                )
+    finally:
+        line.pop(place, None)
 
 
-async def call(
-    connection: Connection, line: Line, kind: str, to: str, payload: Payload, timeout: float | None
-) -> Reply:
+async def call(connection: Connection, kind: str, to: str, payload: Payload, timeout: float | None) -> Reply:
     if timeout is not None and not timeout >= 0:
         raise Invalid(f"a timeout cannot be {timeout}")
     command = proto.NewCommand(kind=kind, to=to, payload=bytes(memoryview(payload)), called_us=now_us())
@@ -103,13 +102,15 @@ async def call(
     try:
         # Wherever a signal interrupts this, the call ends, which withdraws the command.
         with ExitStack() as owner:
-            first, progress = await line.send(connection, command, Deadline(saving), owner)
+            first, progress = await _send_in_line(connection, command, Deadline(saving), owner)
             reply = await _await_reply(connection, proto.CommandProgress.FromString(first).sent, progress)
     except TimeoutError:
         raise silence from None
     if reply.HasField("payload"):
         answer = Reply(reply.payload)
         answer.may_be_cut = reply.may_be_cut
+        if reply.HasField("expires_us") and _clock.now() >= _clock.earliest(reply.expires_us, reply):
+            raise OutcomeUnknown(f"the reply of {to} has expired before this program could take it")
         return answer
     if reply.was_not_run:
         raise NotRun(f"the command has not run: {to} has not replied in time, and has not taken it")
@@ -144,8 +145,6 @@ class AsyncRequests:
         self._connection = connection.separate()
         self._kind = kind
         self._write = write
-        # The tickets of failed calls. Two open calls with one ticket would both get its command.
-        self._unanswered: list[int] = []
 
     async def next(self, timeout: float | None = None) -> Request[Saving] | None:
         """The next command, or None once this is closed. A `TimeoutError` loses none. A cancellation can."""
@@ -159,7 +158,7 @@ class AsyncRequests:
                     return None
                 raise
             command = taken.command
-            end = command.deadline_us / 1e6 - _clock.missed_since(_clock.suspended_by(command))
+            end = _clock.earliest(command.deadline_us, command)
             if _clock.now() < end:
                 reply = partial(self._write, self._kind, command.reply_key)
                 return Request(command.caller, command.payload, end, reply, command.may_have_run)
@@ -180,8 +179,9 @@ class AsyncRequests:
 
     async def _take(self, wait: float, deadline: Deadline) -> proto.TakenCommand:
         """The node ends the wait, unless it is frozen. A timeout could drop a command on its way."""
+        unanswered = self._connection.state.tickets
         try:
-            ticket = self._unanswered.pop()
+            ticket = unanswered.pop()
         except IndexError:
             ticket = secrets.randbits(64)
         message = proto.TakeCommandRequest(kind=self._kind, wait_us=int(wait * 1e6), ticket=ticket)
@@ -195,7 +195,7 @@ class AsyncRequests:
                 lambda: connection.transport.call("TakeCommand", request, limit.left()), deadline
             )
         except BaseException:
-            self._unanswered.append(ticket)
+            unanswered.append(ticket)
             raise
         return proto.TakenCommand.FromString(answer)
 

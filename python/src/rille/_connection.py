@@ -15,6 +15,7 @@ from ._errors import Error, Invalid, NodeDown, OutcomeUnknown, Overtaken, TooLar
 from ._transport import Stream, Transport
 from ._wire import Broken, Crowded, NotSent, socket_of
 from ._writes import now_us
+from .rille_pb2 import NewCommand
 
 _MAX_REQUEST_BYTES = 17 << 20
 # The pause between tries, in seconds.
@@ -47,26 +48,41 @@ def _check_size(size: int) -> None:
         raise TooLarge(f"the request has {size} bytes; a record may have 16 MiB, and a batch 17 MiB")
 
 
+class _ProcessState:
+    """All of a connection that belongs to one process. A child of `fork` starts anew."""
+
+    def __init__(self, transport: Transport) -> None:
+        self.process, self.transport = os.getpid(), transport
+        self.line: dict[object, tuple[NewCommand, object]] = {}
+        """The commands that the node has yet to save, in the order of their calls, each with its caller."""
+        self.tickets: list[int] = []
+        """Those of failed requests for a command. Two open requests with one ticket would both get it."""
+
+
 class Connection:
     def __init__(self, node: Path, patience: float, transport: type[Transport]) -> None:
         """`node` is a socket or a node's directory, and need not exist yet."""
         self._node = node
         self.patience = patience
-        self._transport, self._process = transport(node), os.getpid()
+        self._state = _ProcessState(transport(node))
         self.closed = False
 
     @property
-    def transport(self) -> Transport:
+    def state(self) -> _ProcessState:
         if self.is_inherited():
-            self._transport, self._process = type(self._transport)(self._node), os.getpid()
-        return self._transport
+            self._state = _ProcessState(type(self._state.transport)(self._node))
+        return self._state
+
+    @property
+    def transport(self) -> Transport:
+        return self.state.transport
 
     def is_inherited(self) -> bool:
         """Whether this is a child of `fork`, and the connection its parent's."""
-        return self._process != os.getpid()
+        return self._state.process != os.getpid()
 
     def separate(self) -> "Connection":
-        return Connection(self._node, self.patience, type(self._transport))
+        return Connection(self._node, self.patience, type(self._state.transport))
 
     async def call(
         self,
@@ -139,7 +155,7 @@ class Connection:
     async def close(self) -> None:
         self.closed = True
         if not self.is_inherited():
-            self._transport.close()
+            self._state.transport.close()
 
 
 async def in_order(

@@ -56,15 +56,16 @@ class Token:
         self._marks = {(mark.kind, mark.origin, mark.boot): (mark.seq, mark.version) for mark in start.marks}
 
     def advance(self, place: RecordId, replaces: Sequence[int], version: int) -> None:
-        """Moves past an event, by the rule in the `.proto`."""
+        """Moves past an event, by the rule in the `.proto`. A signal's exception leaves it where it was."""
         kind, origin, boot, seq = place
+        marks, stream = self._marks, (kind, origin, boot)
         # Asking an empty protobuf list for its items costs more than all the rest.
         if replaces:
+            marks = marks.copy()
             for replaced in replaces:
-                self._marks.pop((kind, origin, replaced), None)
-        stream = (kind, origin, boot)
-        _, highest = self._marks.get(stream, (0, 0))
-        self._marks[stream] = (seq, version if version > highest else highest)
+                marks.pop((kind, origin, replaced), None)
+        _, highest = marks.get(stream, (0, 0))
+        marks[stream], self._marks = (seq, version if version > highest else highest), marks
 
     def message(self) -> proto.Token:
         return proto.Token(
@@ -275,8 +276,7 @@ class Given:
         """Notes a record. Returns False if it is the last that was noted of its key and origin."""
         kind, origin, boot, seq = record
         keys, new = self._records[kind, is_deletion][origin], version << 128 | boot << 64 | seq
-        last, keys[key] = keys.get(key), new
-        if last == new:
+        if (last := keys.get(key)) == new:
             return False
         if is_deletion:
             # The values that survive it are due again.
@@ -287,6 +287,7 @@ class Given:
             for deletions in self._records[kind, True].values():
                 if deletions.get(key, -1) >> 128 >= version:
                     del deletions[key]
+        keys[key] = new
         if last is None:
             self._adds_until_pruning -= 1
             if self._adds_until_pruning < 0:

@@ -57,38 +57,39 @@ class AsyncScan:
         while self._records or self._start is not None:
             if not self._records:
                 page = await self._read_page(self._start or "")
-                self._start = page.next if page.HasField("next") else None
                 self._read, self._given = {}, set()
-                self._take(page)
+                self._take(page, page.next if page.HasField("next") else None, [])
                 continue
             key = self._records[0].key
             if self._is_outdated(self._records[0]):
                 values = await self._read_key(key)
                 self._conflicts.pop(key, None)
-                while self._records and self._records[0].key == key:
-                    self._records.popleft()
-                if not self._take(values):
+                if not self._take(values, self._start, [it for it in self._records if it.key != key]):
                     continue
-            record = self._records.popleft()
+            record = self._records[0]
+            is_alive = not record.is_expired()
             if self._each_origin:
-                self._given.add((key, record.id.origin))
-            if not record.is_expired():
+                self._given |= {(key, record.id.origin)}
+            # No signal's handler runs between this and the return.
+            del self._records[0]
+            if is_alive:
                 return record
         raise StopAsyncIteration
 
-    def _take(self, values: proto.Values) -> bool:
-        """Puts the records that have not been handed over first in line. Returns whether there are any."""
+    def _take(self, values: proto.Values, start: str | None, rest: list[Record]) -> bool:
+        """Puts the records that have yet to be handed over before `rest`. Returns whether there are any."""
         records = [
             record_from(each) for each in values.records if (each.key, each.id.origin) not in self._given
         ]
-        self._records.extendleft(reversed(records))
-        self._read.update(((record.key, record.id.origin), record.version) for record in records)
+        read = self._read | {(record.key, record.id.origin): record.version for record in records}
         self._in_step = values.in_step and self._in_step is not False
         conflicts = conflicts_from(values).items()
-        self._conflicts.update(each for each in conflicts if self._start is None or each[0] < self._start)
+        self._conflicts.update(each for each in conflicts if start is None or each[0] < start)
         levels = levels_from(values)
         before = levels if self._level_with is None else self._level_with
         self._level_with = {node: max(age, before[node]) for node, age in levels.items() if node in before}
+        # In one step, so that a signal's exception loses none.
+        self._records, self._read, self._start = deque(records + rest), read, start
         return bool(records)
 
     def _is_outdated(self, record: Record) -> bool:

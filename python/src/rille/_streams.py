@@ -1,4 +1,8 @@
-"""Records and claims as they arrive, across restarts of the node."""
+"""Records and claims as they arrive, across restarts of the node.
+
+Invariant: an exception from a signal's handler skips nothing. If it loses a message, the stream resumes.
+An item leaves its queue in the last step before it is returned, by `del`: handlers run at calls and loops.
+"""
 
 import math
 from abc import ABC, abstractmethod
@@ -12,7 +16,7 @@ from . import rille_pb2 as proto
 from ._connection import Connection, Deadline
 from ._errors import CatchingUp, Error, Invalid
 from ._progress import KEYS_IN_REQUEST, Floors, Given, Token, stored_key
-from ._records import Gap, Record, bulk_record_from, deletion_from, id_from, record_from
+from ._records import Deletion, Gap, Record, RecordId, bulk_record_from, deletion_from, id_from, record_from
 from ._tasks import Task, tasks_from
 from ._transport import Stream
 from ._wire import Broken
@@ -30,6 +34,8 @@ class ResumingStream(ABC, Generic[Item]):
         self._connection = connection.separate()
         self._finite = finite
         self._stream: Stream | None = None
+        # How many of its messages have been kept.
+        self._kept = 0
         self._has_ended = False
 
     @abstractmethod
@@ -89,6 +95,7 @@ class ResumingStream(ABC, Generic[Item]):
             raise
         if message is not None:
             self._take(message)
+            self._kept += 1
         return message is not None or not self._finite or self._asks_again()
 
     def _asks_again(self) -> bool:
@@ -100,9 +107,11 @@ class ResumingStream(ABC, Generic[Item]):
         return None
 
     async def _read(self, deadline: Deadline) -> bytes | None:
-        stream = self._stream = self._stream or self._connection.transport.stream(
-            self._method, self._request()
-        )
+        if self._stream and self._stream.reads != self._kept:
+            self._drop_stream()
+        if not (stream := self._stream):
+            self._kept = 0
+            stream = self._stream = self._connection.transport.stream(self._method, self._request())
         try:
             message = await stream.read(deadline.left())
         except (Broken, Error):
@@ -153,11 +162,13 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
         self._token: Token | None = None
         # The type, key and origin of each value that a replay has skipped because the client has seen a newer
         # one. It asks for them in a second pass, and reads those that it has to skip again one by one.
-        self._skipped: set[tuple[str, str, str]] = set()
+        self._skipped: dict[tuple[str, str, str], None] = {}
         self._is_second_pass = False
         self._given = Given(floors)
-        # How many messages the present call has given, and the host's time in suspend before it began.
-        self._messages, self._suspended = 0, 0.0
+        # The event that `_given` has last been asked about.
+        self._noted: proto.Event | None = None
+        # The host's time in suspend before the present call began.
+        self._suspended = 0.0
 
     def token(self) -> bytes:
         """The place just after the last event that was handed over.
@@ -170,37 +181,49 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
     def next_received(self) -> Record | Gap | None:
         """The next event if it has already arrived. Use it to store the token once for a batch."""
         while self._token and self._received:
-            event = self._received.popleft()
+            event = self._received[0]
             place, message = id_from(event.place), event.record
             version = message.version
             if version and message.HasField("expires_us") and _clock.missed_since(self._suspended):
                 # The node knows better how much life a suspend has left it.
-                self._received.clear()
                 self._drop_stream()
+                self._received.clear()
                 break
-            self._token.advance(place, event.replaces, version or event.link)
+            item: Record | Gap | None
             if not event.HasField("record"):
-                if not event.HasField("deletion"):
-                    return Gap(place)
-                deletion = deletion_from(event.deletion)
-                # Even below its origin's floor it removes the values of others.
-                key = stored_key(deletion)
-                self._floors.note_deletion(place.kind, key, place.origin, deletion.version)
-                if self._given.is_news(deletion.place, key, deletion.version, is_deletion=True):
-                    return deletion
-                continue
-            if version == 0:
-                return _with_order(bulk_record_from(place, message), event)
-            record = record_from(message)
-            if message.policy != proto.POLICY_LATEST:
-                return Gap(place) if record.is_expired() else _with_order(record, event)
-            slot = (record.id.kind, record.key, record.id.origin)
-            if self._floors.lift(*slot, record.version):
-                self._skipped.discard(slot)
-                if not record.is_expired() and self._given.is_news(record.id, record.key, record.version):
+                item = self._deletion_in(event, place) if event.HasField("deletion") else Gap(place)
+            elif version == 0:
+                item = _with_order(bulk_record_from(place, message), event)
+            elif message.policy == proto.POLICY_LATEST:
+                item = self._value_in(event, record_from(message))
+            else:
+                record = record_from(message)
+                item = Gap(place) if record.is_expired() else _with_order(record, event)
+            self._token.advance(place, event.replaces, version or event.link)
+            del self._received[0]
+            if item is not None:
+                return item
+        return None
+
+    def _deletion_in(self, event: proto.Event, place: RecordId) -> Deletion | None:
+        deletion = deletion_from(event.deletion)
+        # Even below its origin's floor it removes the values of others.
+        key = stored_key(deletion)
+        self._floors.note_deletion(place.kind, key, place.origin, deletion.version)
+        is_retry, self._noted = self._noted is event, event
+        is_news = self._given.is_news(deletion.place, key, deletion.version, is_deletion=True)
+        return deletion if is_news or is_retry else None
+
+    def _value_in(self, event: proto.Event, record: Record) -> Record | None:
+        slot = (record.id.kind, record.key, record.id.origin)
+        if self._floors.lift(*slot, record.version):
+            self._skipped.pop(slot, None)
+            if not record.is_expired():
+                is_retry, self._noted = self._noted is event, event
+                if self._given.is_news(record.id, record.key, record.version) or is_retry:
                     return record
-            elif self._finite and not self._is_second_pass:
-                self._skipped.add(slot)
+        elif self._finite and not self._is_second_pass:
+            self._skipped[slot] = None
         return None
 
     def _asks_again(self) -> bool:
@@ -217,7 +240,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                 values = await self._connection.call("Get", request, proto.Values, timeout=deadline.left())
             except CatchingUp:  # A subscription skips what is below a floor.
                 values = proto.Values()
-            self._skipped.remove(slot)
+            straggler = None
             for record in map(record_from, values.records):
                 is_deleted = record.version < self._floors.of_prefixes(kind, key)
                 if record.id.origin == origin and not record.is_expired() and not is_deleted:
@@ -226,11 +249,15 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
                         self._token.advance(
                             record.id._replace(boot=values.key_mark, seq=0), (), record.version
                         )
-                    return record
+                    straggler = record
+                    break
+            del self._skipped[slot]
+            if straggler:
+                return straggler
         return None
 
     def _request(self) -> Message:
-        request, self._messages, self._suspended = self._subscribe, 0, _clock.suspended()
+        request, self._suspended = self._subscribe, _clock.suspended()
         if self._token:
             request.token.CopyFrom(self._token.message())
         # A bounded share of the floors: `next_received` applies all of them.
@@ -247,10 +274,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
 
     def _take(self, message: bytes) -> None:
         events = proto.Events.FromString(message)
-        # A signal's exception may have lost one on its way here.
-        if events.HasField("number") and events.number != self._messages:
-            return self._drop_stream()
-        self._messages += 1
+        self._noted = None
         if events.HasField("start"):
             self._token = Token(events.start)
         self._received.extend(events.events)
@@ -278,7 +302,11 @@ class AsyncClaimWatch(ResumingStream[Task]):
 
     def next_received(self) -> Task | None:
         """The next change if it has already arrived."""
-        return self._received.popleft() if self._received else None
+        if not self._received:
+            return None
+        task = self._received[0]
+        del self._received[0]
+        return task
 
     def _request(self) -> Message:
         return proto.Empty()
@@ -286,9 +314,11 @@ class AsyncClaimWatch(ResumingStream[Task]):
     def _take(self, message: bytes) -> None:
         tasks = proto.Tasks.FromString(message)
         if closed := tuple(set(tasks.closed).difference(self._closed)):
-            self._closed += closed
             for name in [name for name in self._told if name.startswith(closed)]:
-                self._received.append(Task(name, "closed", None, self._told.pop(name).fence))
+                task = Task(name, "closed", None, self._told[name].fence)
+                del self._told[name]
+                self._received.append(task)
+            self._closed += closed
         for task in tasks_from(tasks):
             if task.name.startswith(self._closed):
                 continue

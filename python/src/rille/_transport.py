@@ -13,6 +13,9 @@ CLOSED = "the client was closed"
 class Stream(Protocol):
     """The messages of a streaming call."""
 
+    reads: int
+    """How often `read` has taken a message or the end. A signal's exception can lose that on its way."""
+
     async def read(self, timeout: float | None) -> bytes | None:
         """The next message, or None at the end. A timeout or a cancellation loses nothing."""
 

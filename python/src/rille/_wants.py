@@ -43,27 +43,32 @@ class AsyncWant(ResumingStream[Record | Deletion]):
     def next_received(self) -> Record | Deletion | None:
         """The next value or deletion if it has already arrived."""
         while self._received:
-            change = self._received.popleft()
-            origin = (change.place if isinstance(change, Deletion) else change.id).origin
-            kind, key, version = self._kind, change.key, change.version
-            given = (version, origin, type(change))
-            if isinstance(change, Deletion) and change.is_prefix:
-                self._floors.note_deletion(kind, stored_key(change), origin, version)
-                if self._given.get(stored_key(change)) == given:
-                    continue
-                self._given = {
-                    it: rank for it, rank in self._given.items() if not change.removes(it, rank[0])
-                }
-                self._given[stored_key(change)] = given
-                return change
-            if self._floors.highest(kind, key) > version:
-                continue
-            if self._floors.lift(kind, key, origin, version) and self._given.get(key) != given:
-                if isinstance(change, Deletion):
-                    self._floors.note_deletion(kind, key, origin, version)
-                self._given[key] = given
+            change = self._received[0]
+            is_news = self._note(change)
+            del self._received[0]
+            if is_news:
                 return change
         return None
+
+    def _note(self, change: Record | Deletion) -> bool:
+        """Returns whether it is news. A signal's exception leaves it so."""
+        origin = (change.place if isinstance(change, Deletion) else change.id).origin
+        kind, key, version = self._kind, change.key, change.version
+        given = (version, origin, type(change))
+        if isinstance(change, Deletion) and change.is_prefix:
+            self._floors.note_deletion(kind, key := stored_key(change), origin, version)
+            if self._given.get(key) == given:
+                return False
+            self._given = {it: rank for it, rank in self._given.items() if not change.removes(it, rank[0])}
+        else:
+            if self._floors.highest(kind, key) > version:
+                return False
+            if not self._floors.lift(kind, key, origin, version) or self._given.get(key) == given:
+                return False
+            if isinstance(change, Deletion):
+                self._floors.note_deletion(kind, key, origin, version)
+        self._given[key] = given
+        return True
 
     def _request(self) -> Message:
         # A bounded share of the floors: `next_received` applies all of them.

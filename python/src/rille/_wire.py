@@ -5,6 +5,7 @@ import itertools
 import os
 import socket
 import struct
+import weakref
 from collections import deque
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -52,6 +53,21 @@ class _Socket(socket.socket):
     __del__ = _socket.socket.close
 
 
+_sockets: set[weakref.ref[_Socket]] = set()
+
+
+def _disown_sockets() -> None:
+    """A node learns of a caller's death from the end of its connection, so no child may keep that open."""
+    while _sockets:
+        if (inherited := _sockets.pop()()) and inherited.fileno() >= 0:
+            # The number stays in use, since the child has a copy of its owner.
+            with open(os.devnull, "rb", buffering=0) as nothing:
+                os.dup2(nothing.fileno(), inherited.fileno(), inheritable=False)
+
+
+os.register_at_fork(after_in_child=_disown_sockets)
+
+
 def socket_of(node: Path) -> Path:
     """A directory that was not there at first, as during a restore, could not be told from a socket."""
     return node / _SOCKET if os.path.isdir(node) else node
@@ -60,6 +76,7 @@ def socket_of(node: Path) -> Path:
 def connect(node: Path) -> socket.socket:
     address = socket_of(node)
     connection = _Socket(socket.AF_UNIX, socket.SOCK_STREAM)
+    _sockets.add(weakref.ref(connection, _sockets.discard))
     connection.setblocking(False)
     with ExitStack() as handles:
         if len(bytes(address)) > _ADDRESS_BYTES:

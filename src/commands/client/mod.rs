@@ -2,6 +2,7 @@
 
 pub mod files;
 mod filters;
+pub mod handler;
 pub mod payload;
 pub mod program;
 pub mod records;

@@ -3,9 +3,9 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::io::{self, ErrorKind, IsTerminal, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::time::{Duration, Instant};
 
 /// The kernel has no event for an empty buffer. The pauses between looks are this share of the wait so far, up to a limit.
@@ -34,12 +34,49 @@ impl Stdout {
             kind if kind.is_file() => Kind::File,
             _ => Kind::Device,
         };
-        Ok(Self { file, kind })
+        let stdout = Self { file, kind };
+        if stdout.kind == Kind::File && stdout.ends_within_line().unwrap_or(false) {
+            stdout.write(b"\n")?;
+        }
+        Ok(stdout)
+    }
+
+    /// As after a kill or a power cut. It fails for a file that this user may not read.
+    fn ends_within_line(&self) -> io::Result<bool> {
+        let (file, mut last) = (File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?, [b'\n']);
+        file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+        Ok(last != *b"\n")
+    }
+
+    /// Leaves no part of the line in a file that has no room for all of it, unless another program has written behind that.
+    fn write(&self, line: &[u8]) -> io::Result<()> {
+        let (mut file, mut rest) = (&self.file, line);
+        while !rest.is_empty() {
+            match file.write(rest) {
+                Ok(written) => rest = &rest[written..],
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => {
+                    // If this fails too, the next run ends the line.
+                    let _ = self.take_back((line.len() - rest.len()) as u64);
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_back(&self, bytes: u64) -> io::Result<()> {
+        let mut file = &self.file;
+        if self.kind == Kind::File && bytes > 0 && file.stream_position()? == file.metadata()?.len() {
+            let start = file.seek(SeekFrom::Current(-(bytes as i64)))?;
+            file.set_len(start)?;
+        }
+        Ok(())
     }
 
     /// Returns once the reader has taken the line. So a reader with a buffer of its own finds no second one to fill that with.
     pub fn hand_over(&self, line: &[u8]) -> io::Result<()> {
-        (&self.file).write_all(line)?;
+        self.write(line)?;
         let written = Instant::now();
         loop {
             let was_broken = self.is_broken();

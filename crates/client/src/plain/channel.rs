@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Result, Status};
 
+use super::forks::NotInherited;
 use super::sink::Ticket;
 use super::{FrameHead, FrameSink, HEAD_BYTES, PROMPT_BYTES, end_frame, frame, kind, message_frame};
 use crate::Socket;
@@ -48,6 +49,8 @@ struct Inlets(Mutex<Option<HashMap<u64, Inlet>>>);
 /// Dropping it closes the connection.
 #[derive(Debug)]
 pub(super) struct Channel {
+    /// It comes first, to be dropped while the socket is open.
+    _not_inherited: NotInherited,
     socket: Socket,
     sink: Arc<FrameSink>,
     inlets: Arc<Inlets>,
@@ -60,7 +63,8 @@ impl Channel {
         let reading = Reading(inlets.clone());
         let source = BufReader::new(socket.share());
         tokio::spawn(async move { reading.run(source).await });
-        Arc::new(Self { sink: FrameSink::new(socket.share()), socket, inlets })
+        let _not_inherited = NotInherited::new(socket.number());
+        Arc::new(Self { _not_inherited, sink: FrameSink::new(socket.share()), socket, inlets })
     }
 
     /// Returns once the call's first frame has begun to leave.
@@ -88,7 +92,7 @@ impl Channel {
 
 impl Drop for Channel {
     fn drop(&mut self) {
-        // Its tasks have handles too, and so may a child of `fork`.
+        // Its tasks have handles too.
         self.socket.close();
     }
 }

@@ -6,6 +6,7 @@
 //! connection of its own. Closing a connection cancels its calls, even unread ones.
 
 mod channel;
+mod forks;
 mod sink;
 mod stub;
 

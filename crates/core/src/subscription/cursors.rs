@@ -129,7 +129,9 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
         let (mark, same) = (old.0[&key], new.0.get(&key));
         let others = || new.others(key).map(|(boot, other)| ((key.0, key.1, boot), other));
         let is_covered = match meaning {
-            MarkMeaning::Stamp { .. } => stamped.contains(&key.0),
+            MarkMeaning::Stamp { .. } => {
+                stamped.contains(&key.0) && !stamps::has_travelled(store, &old, key.0)
+            }
             MarkMeaning::Offset { .. } => others()
                 .chain(same.map(|same| (key, same)))
                 .any(|(at, other)| implies(store, &new, MarkMeaning::of(&store.schema, &at, other), meaning)),

@@ -23,7 +23,7 @@ pub struct DeadMarks {
     places: FirstSeen,
     /// A value has its key's hash for a boot, and its version for a sequence.
     values: FirstSeen,
-    /// The last [early](rille_urgent::Post::is_early) record of each stream that a subscriber has been given.
+    /// The last [early](rille_urgent::Post::is_early) record of each stream that a subscriber has been given, whose token has not [travelled](super::stamps::has_travelled).
     pub(super) given_early: BTreeMap<(TypeId, NodeId), RecordId>,
 }
 

@@ -9,6 +9,7 @@ use rille_wire::schema::Schema;
 
 use super::keys::KeyMarks;
 use super::meaning::{MarkMeaning, select};
+use super::stamps::has_travelled;
 use super::streams::StreamCursor;
 use super::{DeadMarks, Floors};
 use crate::{Event, Token};
@@ -50,11 +51,13 @@ impl PostCursor {
         marks.0.retain(|(kind, ..), _| kinds.contains(kind));
         let keys = KeyMarks::new(now, schema, board, &marks);
         let old_marks = select(schema, &marks, |it| matches!(it, MarkMeaning::OldBoot { .. }));
+        let travelled = kinds.iter().copied().filter(|kind| has_travelled(store, token, *kind)).collect();
         let streams = StreamCursor::new(
             now,
             store.boot,
             dead,
             select(schema, &marks, |it| matches!(it, MarkMeaning::Record(_))),
+            travelled,
         );
         Self {
             kinds,

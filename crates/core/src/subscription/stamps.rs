@@ -6,6 +6,9 @@
 //! A place in a `latest` stream stands for all the values before it, also those that were skipped for a successor or a
 //! deletion. A disk fault can take that successor, and another node may never have had it. So such places count only
 //! on their own node, in their own incarnation.
+//!
+//! A place in a time-sensitive stream counts on any node. It keeps the stamp of another disk, since this one may never have had
+//! the records before it.
 
 use rille_store::Store;
 use rille_types::{NodeId, Policy, TypeId};
@@ -22,6 +25,17 @@ pub fn disk_of(store: &Store, token: &Token, kind: TypeId) -> (NodeId, u64) {
         _ => None,
     });
     stamp.unwrap_or((store.me, 0))
+}
+
+/// Whether a token has read a time-sensitive stream's type on another disk, at any time.
+pub fn has_travelled(store: &Store, token: &Token, kind: TypeId) -> bool {
+    let is_foreign = |((of, node, _), meaning)| {
+        let is_here = |incarnation| (node, incarnation) == (store.me, store.incarnation());
+        of == kind && matches!(meaning, MarkMeaning::Stamp { incarnation, .. } if !is_here(incarnation))
+    };
+    store.schema.is_urgent(kind)
+        && !store.schema.is_urgent_latest(kind)
+        && meanings(&store.schema, token).any(is_foreign)
 }
 
 /// Whether a token is known to be of this team: it names a boot that this disk knows, and had done so before it got its others.
@@ -70,7 +84,7 @@ pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
         pass_backup(store, token, kind);
         links::add(store, token, kind);
         // Those marks were not made in this incarnation, and must not pass for that later.
-        if strange_boots(store, token, kind) > 0 {
+        if strange_boots(store, token, kind) > 0 || has_travelled(store, token, kind) {
             continue;
         }
         let is_unsafe =

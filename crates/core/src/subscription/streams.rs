@@ -30,10 +30,18 @@ pub struct StreamCursor {
     /// When the last record that was given of each marked boot is likely to expire.
     expiries: BTreeMap<(TypeId, NodeId, BootId), Time>,
     own_boot: BootId,
+    /// The types whose marks may be past records that this node has never had.
+    travelled: Vec<TypeId>,
 }
 
 impl StreamCursor {
-    pub fn new(now: Time, own_boot: BootId, dead: &mut DeadMarks, marks: Token) -> Self {
+    pub fn new(
+        now: Time,
+        own_boot: BootId,
+        dead: &mut DeadMarks,
+        marks: Token,
+        travelled: Vec<TypeId>,
+    ) -> Self {
         marks.places().for_each(|place| _ = dead.first_seen(now, place));
         Self {
             marks,
@@ -41,6 +49,7 @@ impl StreamCursor {
             stalled: BTreeSet::new(),
             expiries: BTreeMap::new(),
             own_boot,
+            travelled,
         }
     }
 
@@ -67,7 +76,7 @@ impl StreamCursor {
             None => {
                 let replaces = dead.others(now, board, &self.marks, id.boot_key());
                 let order = self.order(now, board, dead, post);
-                if post.is_early {
+                if post.is_early && !self.travelled.contains(&id.kind) {
                     let last = dead.given_early.entry((id.kind, id.origin)).or_insert(id);
                     *last = if last.boot == id.boot { id.max(*last) } else { id };
                 }
@@ -209,8 +218,8 @@ impl StreamCursor {
     }
 }
 
-/// Adds to a token the marks of a subscriber that starts now. It is past the early records that another has had, and so past
-/// the missing ones before them, which came before a restart.
+/// Adds to a token the marks of a subscriber that starts now. It is past the early records that another has had who has only ever
+/// read on this disk, and so past the missing ones before them, which this node had before a restart.
 pub fn pass_present(token: &mut Token, (board, dead): (&Board, &DeadMarks), kinds: &[TypeId]) {
     board.streams.pass(token, kinds);
     let given = dead.given_early.values().filter(|id| kinds.contains(&id.kind));

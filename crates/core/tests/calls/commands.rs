@@ -465,6 +465,29 @@ fn only_the_commands_come_whose_callers_still_wait() {
 }
 
 #[test]
+fn a_command_is_withdrawn_while_its_release_is_being_saved_or_has_yet_to_get_through() {
+    for (millis, withdrawn) in (0..60).step_by(2).chain([500]).flat_map(|it| [(it, 10), (it, 11)]) {
+        let mut serving = Serving::new(2, EXPIRY);
+        // After these the robot asks for several at once.
+        (0..10).for_each(|_| serving.call(0, 1, EXPIRY));
+        serving.run(300);
+        assert_eq!(serving.handed.len(), 10);
+        serving.busy_until[1] = Time::NEVER;
+        serving.team.cut.push((1, 0));
+        (0..3).for_each(|_| serving.call(0, 1, EXPIRY));
+        serving.run(100);
+        serving.team.cut = [(0, 1)].into();
+        serving.busy_until[1] = Time::ZERO;
+        serving.run(millis);
+        serving.give_up(withdrawn);
+        serving.team.cut.clear();
+        serving.run(3_000);
+        let others = Vec::from_iter((0..13).filter(|number| *number != withdrawn));
+        assert_eq!(serving.handed, others, "after {millis} ms");
+    }
+}
+
+#[test]
 fn an_answer_that_stops_at_a_withdrawn_command_gives_no_later_one_back() {
     for millis in (0..120).step_by(4) {
         let mut serving = Serving::new(2, EXPIRY);

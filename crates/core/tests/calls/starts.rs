@@ -46,6 +46,49 @@ fn from_now_is_past_a_record_that_has_overtaken_the_backlog_of_a_restarted_node(
 }
 
 #[test]
+fn from_now_gets_the_records_that_its_node_has_missed_whatever_tokens_others_bring() {
+    // Whether the other program subscribes twice with its token, and whether the node restarts in between.
+    for case @ (resumes, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut team = Script::new(2, None);
+        team.team.radio.rate_bps = 1_000_000;
+        let kind = team.add_urgent_type(Policy::All, Duration::from_secs(600));
+        team.run(3);
+        team.group(&[]);
+        let backlog = noise(400_000);
+        for payload in backlog.chunks(1000) {
+            team.write(0, kind, "", payload);
+            team.run_lossy(100, 0, 0);
+        }
+        let (elsewhere, mut token) = team.subscribe(0, kind, Start::Token(Token::default()));
+        team.drain(0, elsewhere).iter().for_each(|event| token.advance(event));
+        if resumes {
+            token = team.subscribe(1, kind, Start::Token(token)).1;
+        }
+        if restarts {
+            team.restart(1);
+        }
+        team.group(&[0, 1]);
+        team.run(1);
+        team.write(0, kind, "", b"early");
+        team.run_lossy(490, 0, 0);
+        assert_eq!(team.events(1, kind, Start::Token(token)), records(["early"]), "{case:?}");
+        let arrived = team.history(1, kind).len();
+        assert!(arrived < 400, "{case:?}");
+        let (subscription, _) = team.subscribe(1, kind, Start::Now);
+        team.write(0, kind, "", b"next");
+        team.run(60);
+        let events = team.drain(1, subscription).into_iter();
+        let got = Vec::from_iter(events.map(|event| Some(event.record?.payload)));
+        let due = backlog.chunks(1000).skip(arrived).chain([&b"early"[..], b"next"]);
+        assert!(
+            got.iter().map(Option::as_deref).eq(due.map(Some)),
+            "{case:?}: {} after {arrived}",
+            got.len()
+        );
+    }
+}
+
+#[test]
 fn a_token_without_links_is_refused_only_if_it_may_have_passed_the_backups() {
     // The disks that go back to their first record or are emptied, and the version in place of each link.
     let cases = [(2, false, 0), (2, false, 1), (1, false, 0), (1, true, 0), (2, true, 0)];

@@ -257,10 +257,20 @@ impl Wait {
         let replies = Subscribe { kinds: vec![command.kind], start, floors: Vec::new() };
         let reply = subscriber.find(replies, |event| rille_commands::reply_in(event, addressee, &key));
         let left = Duration::from_micros(sent.deadline_us).saturating_sub(clock::now());
-        let (payload, may_be_cut) = timeout(left, reply).await.ok().transpose()?.unzip();
-        let is_unreleased = self.shared.with_boot(|boot, _| boot.node.is_unreleased(command, addressee));
-        let was_not_run = payload.is_none() && is_unreleased.unwrap_or(false);
-        Ok(proto::CommandReply { payload, was_not_run, may_be_cut: may_be_cut.unwrap_or(false) })
+        let Some((suspended, (reply, may_be_cut))) = timeout(left, reply).await.ok().transpose()? else {
+            let is_unreleased = self.shared.with_boot(|boot, _| boot.node.is_unreleased(command, addressee));
+            return Ok(proto::CommandReply {
+                was_not_run: is_unreleased.unwrap_or(false),
+                ..Default::default()
+            });
+        };
+        Ok(proto::CommandReply {
+            payload: Some(reply.payload),
+            was_not_run: false,
+            may_be_cut,
+            expires_us: reply.expires.map(|time| self.shared.clock.expiry_on_host(time)),
+            suspended_us: Some(suspended.as_micros() as u64),
+        })
     }
 }
 
@@ -345,8 +355,10 @@ impl Served {
         request: &proto::TakeCommandRequest,
     ) -> Result<Option<Command>> {
         let advance = if request.peek { Inbox::peek } else { Inbox::next };
-        if let Some((_, command)) =
-            self.last.as_ref().filter(|last| Some(last.0) == request.ticket && !request.peek)
+        if let Some((ticket, command)) = &self.last
+            && Some(*ticket) == request.ticket
+            && !request.peek
+            && shared.clock.now() < command.deadline
         {
             return Ok(Some(command.clone()));
         }

@@ -233,13 +233,18 @@ impl Subscriber {
         })?
     }
 
-    /// Follows a subscription until `pick` makes something of an event.
-    pub async fn find<T>(&self, request: Subscribe, pick: impl Fn(Event) -> Option<T>) -> Result<T> {
+    /// Follows a subscription until `pick` makes something of an event. Also gives the host's time in suspend before that was read.
+    pub async fn find<T>(
+        &self,
+        request: Subscribe,
+        pick: impl Fn(Event) -> Option<T>,
+    ) -> Result<(Duration, T)> {
         let (subscription, _, mut readiness) = self.open(request)?;
         loop {
+            let suspended = self.shared.clock.suspended();
             let (events, supply) = subscription.batch().await?;
             if let Some(found) = events.into_iter().find_map(&pick) {
-                return Ok(found);
+                return Ok((suspended, found));
             }
             if !matches!(supply, Supply::More) {
                 readiness.changed().await.map_err(|_| self.shared.why_ended())?;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rille_types::{BootId, NodeId, Time, TypeId};
 use rille_wire::Handshake;
 
+use super::CommandState;
 use crate::Node;
 use crate::RecordId;
 
@@ -115,6 +116,20 @@ impl Callers {
     }
 }
 
+/// Narrows an answer that would release a command. That is safe even if the robot has heard it, since the disk has the wider one.
+fn leave_out(answer: &mut Handshake, SentCommand { id, robot, .. }: SentCommand) {
+    let (subject, range) = ((answer.kind, answer.caller, answer.robot), &mut answer.range);
+    if answer.past.is_some() || (subject, range.boot) != ((id.kind, id.origin, robot), id.boot) {
+        return;
+    }
+    match id.seq {
+        seq if !(range.first..=range.last).contains(&seq) => {}
+        seq if seq == range.first => range.first += 1,
+        // The robot asks again for the later ones.
+        seq => range.last = seq - 1,
+    }
+}
+
 impl Node {
     /// Lets a command be released, until [`end_command_wait`](Self::end_command_wait). One of an earlier boot needs that.
     pub fn begin_command_wait(&mut self, now: Time, command: SentCommand) {
@@ -122,10 +137,15 @@ impl Node {
         self.answer_deferred_questions(now);
     }
 
-    /// Withdraws a command, unless it has been released or another wait for it is open.
+    /// Withdraws a command, unless its release has left this node or another wait for it is open.
     pub fn end_command_wait(&mut self, now: Time, command: SentCommand) {
         let call = self.commands.waiting.call(command);
         call.waits = call.waits.saturating_sub(1);
+        if call.waits == 0 {
+            let CommandState { staged, committing, courier, .. } = &mut self.commands;
+            let unsaved = staged.iter_mut().chain(committing).map(|(handshake, _)| handshake);
+            unsaved.chain(courier.handshakes_mut()).for_each(|handshake| leave_out(handshake, command));
+        }
         self.answer_deferred_questions(now);
     }
 

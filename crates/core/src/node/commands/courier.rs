@@ -112,6 +112,10 @@ impl Courier {
         }
     }
 
+    pub fn handshakes_mut(&mut self) -> impl Iterator<Item = &mut Handshake> {
+        self.0.values_mut().map(|parcel| &mut parcel.handshake)
+    }
+
     pub fn sweep(&mut self, now: Time) {
         self.0.retain(|_, parcel| now < parcel.until);
     }

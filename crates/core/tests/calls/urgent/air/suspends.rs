@@ -97,6 +97,22 @@ fn a_write_on_its_way_to_the_disk_loses_it_and_a_later_one_does_not() {
     assert_eq!(around_last_second(&mut team, 1, kind, born), [2, 1]);
 }
 
+#[test]
+fn a_write_on_its_way_to_the_disk_loses_a_second_for_each_suspend() {
+    // The node notices them one by one, or all at once.
+    for counts in [&[1, 2, 3][..], &[3]] {
+        let (mut team, kind) = team(2, true, Policy::All, 20);
+        let (born, mut noticed) = (team.now, 0);
+        team.call_write(0, kind, &[("", b"before")]).unwrap();
+        for &count in counts {
+            team.now += Duration::from_secs(u64::from(count - std::mem::replace(&mut noticed, count)));
+            team.nodes[0].follow_suspends(team.now, Duration::from_secs(count.into()), || Some(count));
+        }
+        let born = born - Duration::from_secs(2);
+        assert_eq!(around_last_second(&mut team, 1, kind, born), [1, 0], "{counts:?}");
+    }
+}
+
 /// Node 0 loses power, and node 2 dates its record by node 1's clock, whose process may have restarted.
 #[test]
 fn a_record_that_a_suspended_teammate_dates_loses_a_second() {

@@ -1,0 +1,13 @@
+# A program's mirror lost values at a prefix's deletion
+
+**Found by** a model tester.
+
+**How it showed.** A folder that `rille sub -- PROGRAM` kept lost a tile that was written after the deletion.
+
+**Cause.** The deletion can arrive after later values, which do not come again, and the program had no versions to compare. With `--json` it had no variables.
+
+**Fix.** The program runs again for each value that is left under the prefix, before the deletion counts as taken. It gets `RILLE_VERSION`, and its variables with `--json` too.
+
+**Cost.** A scan of the prefix. A value that had yet to come is given twice.
+
+**Test.** `sub-program-mirror-loses-values-at-prefix-deletion`, also `--json`.
