@@ -67,7 +67,7 @@ def test_an_exception_anywhere_loses_and_repeats_nothing(
 ) -> None:
     alone.client.write_batch([(kind, key, PAYLOAD) for kind in ("finding", "map.coarse") for key in KEYS])
     for place in range(10_000):
-        interruption, keys = Interruption(place, raised := error()), []
+        interruption, keys = Interruption(place, raised := error()), list[str]()
         with rille.Client(alone.directory) as client:
             take = start(client)
             # A want has no end.

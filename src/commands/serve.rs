@@ -16,6 +16,9 @@ use tokio::time::timeout;
 use super::client::program::{self, Printed};
 use super::client::{Output, Printable, Target, records, text};
 
+/// The least time that filters get after a program's exit. A caller can wait beyond its command's deadline, and does not say how long.
+const FILTER_TIME: Duration = Duration::from_secs(60);
+
 /// Take the commands for this robot, print them, and reply
 #[derive(clap::Args)]
 pub struct Args {
@@ -76,7 +79,7 @@ async fn reply(request: Arc<Request>, program: Option<Child>, running: oneshot::
         drop(running);
         let output = async {
             program::demand_success(status)?;
-            printed.whole(request.deadline).await
+            printed.whole(request.deadline.max(clock::now() + FILTER_TIME)).await
         }
         .await;
         printed.discard_rest();

@@ -59,7 +59,7 @@ pub(crate) struct Polled<S, T> {
     /// A step outlasts a call that times out. Otherwise a program that only polls would never finish reconnecting.
     step: Option<Step<S, T>>,
     signal: Arc<Signal>,
-    process: Process,
+    pub process: Process,
     /// Last, so that it is dropped after the stream.
     runtime: Arc<Runtime>,
 }

@@ -95,6 +95,7 @@ pub struct Subscription {
 
 impl Subscription {
     fn next(&mut self, timeout_ms: i32) -> Result<rille_client::Event> {
+        self.events.process.check()?;
         if let Some(events) = &mut self.events.idle {
             if let Some(event) = events.next_received()? {
                 return Ok(event);

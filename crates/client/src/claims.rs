@@ -181,9 +181,14 @@ impl Client {
     ///
     /// A crash of the node is [`Error::OutcomeUnknown`], and withdraws nothing: [`held`](Self::held) lists any grant.
     pub async fn claim_within(&self, task: &str, within: Duration) -> Result<Outcome> {
+        let end = clock::now().saturating_add(within);
         let claim = |mut node: Node, called_us| async move {
-            node.claim_within(ClaimWithinRequest { task: task.into(), called_us, within_us: micros(within) })
-                .await
+            node.claim_within(ClaimWithinRequest {
+                task: task.into(),
+                called_us,
+                within_us: micros_until(end, called_us),
+            })
+            .await
         };
         self.ask_in_order(Repeat::Never, claim).await?.try_into()
     }
@@ -196,10 +201,12 @@ impl Client {
         within: Option<Duration>,
     ) -> Result<Choice> {
         let tasks = tasks.into_iter().map(Into::into).collect();
-        let request = &ClaimAnyRequest { tasks, called_us: None, within_us: within.map(micros) };
+        let request = &ClaimAnyRequest { tasks, called_us: None, within_us: None };
         check_size(request)?;
+        let end = within.map(|within| clock::now().saturating_add(within));
         let claim = |mut node: Node, called_us| async move {
-            node.claim_any(ClaimAnyRequest { called_us, ..request.clone() }).await
+            let within_us = end.map(|end| micros_until(end, called_us));
+            node.claim_any(ClaimAnyRequest { called_us, within_us, ..request.clone() }).await
         };
         let outcome = self.ask_in_order(Repeat::Never, claim).await?;
         match outcome.kind() {
@@ -389,8 +396,10 @@ fn named(task: &str, called_us: Option<u64>, no_wait: bool) -> TaskRequest {
     TaskRequest { task: task.into(), called_us, no_wait }
 }
 
-fn micros(duration: Duration) -> u64 {
-    duration.as_micros().try_into().unwrap_or(u64::MAX)
+/// The node counts a claim's time from `called_us`, which is later for a call that is sent again.
+fn micros_until(end: Duration, called_us: Option<u64>) -> u64 {
+    let left = end.saturating_sub(called_us.map_or_else(clock::now, Duration::from_micros));
+    left.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 async fn open_watch(connection: &Connection) -> Result<Streaming<Tasks>> {

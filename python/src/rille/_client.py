@@ -484,6 +484,9 @@ class AsyncClient:
             outcome = await call(timeout=deadline.left())
             if not outcome.HasField("overtaken_us"):
                 return outcome
+            if isinstance(request, proto.ClaimWithinRequest | proto.ClaimAnyRequest) and request.within_us:
+                # The node counts it from `called_us`.
+                request.within_us = max(request.within_us - (outcome.overtaken_us - request.called_us), 0)
             request.called_us = outcome.overtaken_us
 
     async def _open(self, stream: S) -> S:

@@ -50,6 +50,11 @@ class ResumingStream(ABC, Generic[Item]):
     def next_received(self) -> Item | None:
         """The next item if it has already arrived."""
 
+    def _refuse_child(self) -> None:
+        """Its parent has the same items."""
+        if self._connection.is_inherited():
+            raise Invalid("this stream is from before a fork")
+
     def _next_at_hand(self) -> Item | None:
         """What `next` would give without waiting, at less cost."""
         return None if self._connection.closed else self.next_received()
@@ -85,8 +90,6 @@ class ResumingStream(ABC, Generic[Item]):
 
     async def _receive(self, deadline: Deadline) -> bool:
         """Waits for one message. Returns False at the end."""
-        if self._connection.is_inherited():
-            raise Invalid("this stream is from before a fork")
         try:
             message = await self._connection.retry(lambda: self._read(deadline), deadline)
         except Invalid:
@@ -180,6 +183,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
 
     def next_received(self) -> Record | Gap | None:
         """The next event if it has already arrived. Use it to store the token once for a batch."""
+        self._refuse_child()
         while self._token and self._received:
             event = self._received[0]
             place, message = id_from(event.place), event.record
@@ -199,7 +203,7 @@ class AsyncSubscription(ResumingStream[Record | Gap]):
             else:
                 record = record_from(message)
                 item = Gap(place) if record.is_expired() else _with_order(record, event)
-            self._token.advance(place, event.replaces, version or event.link)
+            self._token.advance(place, event.replaces, max(version, event.link))
             del self._received[0]
             if item is not None:
                 return item
@@ -302,6 +306,7 @@ class AsyncClaimWatch(ResumingStream[Task]):
 
     def next_received(self) -> Task | None:
         """The next change if it has already arrived."""
+        self._refuse_child()
         if not self._received:
             return None
         task = self._received[0]

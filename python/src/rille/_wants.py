@@ -42,6 +42,7 @@ class AsyncWant(ResumingStream[Record | Deletion]):
 
     def next_received(self) -> Record | Deletion | None:
         """The next value or deletion if it has already arrived."""
+        self._refuse_child()
         while self._received:
             change = self._received[0]
             is_news = self._note(change)

@@ -199,7 +199,8 @@ impl Worker {
             return await_next();
         };
         let is_meant = request.id != 0 || file.offered || file.bytes < file.size;
-        let is_known = file.state() == State::Whole || file.state() == State::Removed && request.id != 0;
+        let is_known = file.state() == State::Whole
+            || file.state() == State::Removed && (request.id != 0 || self.is_taken(&file));
         match file.state() {
             _ if is_peek && is_known => Ok(Some(FilePiece { file: Some(file), ..Default::default() })),
             State::Whole => {
