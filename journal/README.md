@@ -39,6 +39,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |
 | [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
 | [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |
+| [copies](copies.md) | Who counts as a copy of pruned bytes, or of values behind a hole? | Only a node that says that it holds them. |
 | [recalls](recalls.md) | What does a new disk get of pruned history? | All that a voter or member still holds, through the nodes that have pruned it. |
 | [drain](drain.md) | How long will a backlog take? | It is measured at the acknowledgements, for each origin and hop. |
 | [endings-and-renewals](endings-and-renewals.md) | How does a release outlast a restart, and what does an identical clone get? | It is saved with its grant. The clone gets a higher fencing number. |

@@ -21,7 +21,7 @@ An observer that is waited for now recalls, as a member does. It used to skip at
 custodian made a gap of all that the custodian held.
 
 At first it awaited every keeper and the origin, and an independent test showed that one sleeping rover then stopped the stream of an observer with a new disk.
-Now it awaits those that wait for it, and one speaks for the absent ones that have its `keep`. The swarm found [five stalls of recalls](bugs/room/recall-stalls.md).
+Now it awaits those that wait for it, and one speaks for the absent ones that have its `keep` (since replaced: [copies](copies.md)). The swarm found [five stalls of recalls](bugs/room/recall-stalls.md).
 They are still slow through small carriers: 15 MB took 47 s on 20 Mbit/s through one of 8 MiB. Through three full nodes of 4 MiB, with 10% loss, the last record of `keep-111` takes 69 to 120 s in eight
 seeds. A full carrier gives turns to recipients that lie behind its supplier too. Eight turns for recalled bytes made it 73 to 110 s, which was not worth a rule.
 

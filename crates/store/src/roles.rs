@@ -80,6 +80,9 @@ impl Store {
         }
         let runs = self.runs().map(|(no, _)| no).filter(|no| self.has_records(*no));
         for no in runs.collect::<Vec<_>>() {
+            if !self.is_guest() && !matches!(before, Some(Role::Member | Role::Voter)) {
+                self.note_arrears(no);
+            }
             match role {
                 Role::Relay if before.is_some() => self.keep_for_readers(no),
                 Role::Relay => {}
@@ -194,7 +197,7 @@ impl Store {
     }
 
     /// The teammates that nothing can be passed on to at present.
-    pub(super) fn out_of_reach(&self) -> NodeSet {
+    pub fn out_of_reach(&self) -> NodeSet {
         self.cast.out_of_reach
     }
 

@@ -29,7 +29,7 @@ struct Doubt {
 }
 
 impl Doubts {
-    /// The store's birth notes must have been loaded. The confirmed copies of teammates' values, of the `copied` types, wait too.
+    /// The store's birth notes must have been loaded. The copies of teammates' values that the disk has now, of the `copied` types, wait too.
     pub(super) fn load(store: &mut Store, copied: BTreeSet<TypeId>) -> Self {
         if store.first_stage() == Some(Stage::Behind) {
             let is_stream = |key: &[u8; 2]| {

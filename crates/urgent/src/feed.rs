@@ -16,7 +16,7 @@ use rille_wire::schema::Schema;
 use rille_wire::{Coding, Record, RecordId, ShortKey};
 
 use super::bases::Bases;
-use super::holdings::{FeedAck, NEAR_TIME, Tellings};
+use super::holdings::{FeedAck, Focus, NEAR_TIME, Tellings};
 use super::lineage::predecessor;
 use super::past::PATIENCE;
 use super::sweep::Sweeper;
@@ -94,6 +94,7 @@ pub struct Feed {
     pub acks: Vec<FeedAck>,
     /// Who knows what this node has.
     pub told: Tellings,
+    pub focus: Focus,
     /// For each link: what was sent on it until then had arrived or been lost when its node last spoke.
     pub covers: PerLink<Time>,
     /// For each link, when a part was last sent on it.
@@ -215,6 +216,7 @@ impl Feed {
             yields_until: Time::ZERO,
             acks: vec![FeedAck::default(); team_size],
             told: Tellings::default(),
+            focus: Focus::default(),
             covers: PerLink::filled(&schema.team, Time::ZERO),
             sent: PerLink::filled(&schema.team, Time::ZERO),
             relayed: BTreeMap::new(),
@@ -259,6 +261,11 @@ impl Feed {
     /// Whether its boot is not the origin's, but stands for that of a node which has [logged](super::confirm) these values. It is never current.
     pub fn is_copied(&self) -> bool {
         self.top() >= FIRST_COPIED_PART
+    }
+
+    /// Whether a hole may stay for as long as its values live, and so must hide no later one. Only its writer can say that a hole is dead.
+    pub fn has_lasting_holes(&self) -> bool {
+        self.is_lasting && self.is_latest
     }
 
     /// Whether it is a lasting stream with a hole that nobody is filling.
@@ -349,6 +356,7 @@ impl Feed {
 
     pub fn insert(&mut self, part: Held) {
         self.done.insert(part.seq..part.seq + 1);
+        self.focus.note(part.seq);
         self.opened = self.opened.min(part.arrived);
         (self.youngest, self.updated) = (self.youngest.max(part.born), part.arrived);
         self.parts.insert(self.position(part.seq), part);
@@ -586,11 +594,13 @@ impl Feed {
         let dropped = (first..first.saturating_add(count)).find(|seq| self.get_mut(*seq).is_none());
         if let Some(seq) = dropped.filter(|seq| self.is_latest && self.has(*seq)) {
             self.done.remove(seq..seq + 1);
+            self.focus.note(seq);
             self.note_change();
         }
     }
 
     fn forget(&mut self, parts: Range<usize>) {
+        self.focus.note(self.parts[parts.start].seq);
         self.parts.drain(parts).for_each(|part| self.done.remove(part.seq..part.seq + 1));
         self.note_change();
     }
@@ -717,8 +727,13 @@ impl Feed {
 
     /// Whether `node` has yet to acknowledge a part.
     pub fn is_needed(&self, seq: u64, node: NodeId) -> bool {
+        !self.acks[node.index()].covers(seq..seq + 1)
+    }
+
+    /// Whether `node` is sure to have these parts, or to know that they are dead. Other feeds' islands may have been joined.
+    pub fn is_acknowledged(&self, parts: Range<u64>, node: NodeId) -> bool {
         let ack = &self.acks[node.index()];
-        seq >= ack.frontier && !ack.islands.iter().any(|island| island.contains(&seq))
+        parts.end <= ack.frontier || self.has_lasting_holes() && ack.covers(parts)
     }
 
     /// Whether the node of a `link` has given its acknowledgement since the last copy of `part` should have reached it.

@@ -8,10 +8,14 @@
 //!
 //! A listener that has missed all of those tellings thinks that this node has less than it does. It sends a part in vain,
 //! and is told again.
+//!
+//! Invariant: where [holes can last](Feed::has_lasting_holes), none is passed off as filled. Of too many islands a holding has those
+//! that parts have just come for, and listeners add holdings up.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use rangemap::RangeSet;
 use rille_link::{Links, Session};
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 use rille_wire::intervals::ms;
@@ -79,6 +83,20 @@ impl Tellings {
     }
 }
 
+/// The first part that has come, also in vain, between the last two holdings or since. Its sender needs to hear of that place.
+#[derive(Default)]
+pub struct Focus {
+    seq: u64,
+    is_untold: bool,
+}
+
+impl Focus {
+    pub fn note(&mut self, seq: u64) {
+        self.seq = if self.is_untold { self.seq.min(seq) } else { seq };
+        self.is_untold = true;
+    }
+}
+
 /// What one node has said that it has of a feed.
 #[derive(Clone, Default)]
 pub struct FeedAck {
@@ -109,6 +127,25 @@ impl FeedAck {
         self.stall = (self.frontier < top).then_some((self.frontier, since));
         let is_neglected = self.stall.is_some() && session.heard_at >= since + NEGLECT_TIME;
         self.neglected_end = if is_neglected { u64::MAX } else { self.neglected_end.min(top) };
+    }
+
+    pub fn covers(&self, parts: Range<u64>) -> bool {
+        let place = self.islands.partition_point(|island| island.end < parts.end);
+        parts.end <= self.frontier
+            || self.islands.get(place).is_some_and(|island| island.start <= parts.start)
+    }
+
+    /// Adds what its node has said earlier of the gaps that its islands leave untold.
+    fn recall_untold(&mut self, follows_untold: u64) {
+        let (frontier, islands) = &self.settled;
+        let known: RangeSet<_> =
+            islands.iter().cloned().chain((*frontier > 0).then_some(0..*frontier)).collect();
+        let places = (0..self.islands.len().min(64)).filter(|place| follows_untold >> place & 1 == 1);
+        // The first part after an island, or the frontier, is missing in any case.
+        let gaps = places.map(|place| self.hole(place)).map(|gap| gap.start + 1..gap.end.saturating_sub(1));
+        let untold: RangeSet<_> = gaps.filter(|gap| !gap.is_empty()).collect();
+        self.islands.extend(known.intersection(&untold));
+        self.islands.sort_unstable_by_key(|island| island.start);
     }
 
     /// The parts just before the island at `place`, or after the last.
@@ -148,7 +185,7 @@ impl Urgent {
             let islands = if askers.contains(feed.origin) { asked_islands } else { USUAL_ISLANDS };
             let mut holding =
                 holding(now, feed, islands, !(self.questions[links.radio].unsure & audience).is_empty());
-            if is_quiet(feed) || may_be_past(feed) {
+            if is_quiet(feed) || may_be_past(feed) || holding.follows_untold > 0 {
                 holding.frontier = Frontier::OfBoot(feed.boot_bits(), feed.frontier());
             }
             (index, holding)
@@ -226,6 +263,7 @@ impl Urgent {
         for (feed, holding) in holdings {
             let feed = &mut self.feeds[feed];
             feed.told.note(listeners, &holding);
+            feed.focus.is_untold = false;
             let mut of_type = items.iter_mut().filter(|(kind, _)| *kind == feed.kind);
             match of_type.find(|(_, item)| item.last().is_some_and(|last| last.origin < holding.origin)) {
                 Some((_, item)) => item.push(holding),
@@ -240,12 +278,20 @@ impl Urgent {
 
 /// What this node has of a feed. Of too many holes it shows the oldest, which are filled first, and the newest.
 /// Those between are passed off as filled until their turn comes, or all around them would be sent again.
+/// Where that turn may never come, it shows those in [focus](Focus) and the newest, and says nothing of the others.
 fn holding(now: Time, feed: &Feed, most_islands: usize, is_exact: bool) -> Holding {
     let frontier = feed.frontier();
     let mut islands: Vec<_> =
         feed.islands().map(|island| island.start - frontier..island.end - frontier).collect();
-    if islands.len() > most_islands {
-        let newest = most_islands.div_ceil(4);
+    let (newest, mut follows_untold) = (most_islands.div_ceil(4), 0);
+    if islands.len() > most_islands && feed.has_lasting_holes() {
+        let (older, left_out) = (most_islands - newest, islands.len() - most_islands);
+        let begun = islands.partition_point(|island| frontier + island.start <= feed.focus.seq);
+        let first = begun.saturating_sub(1).min(left_out);
+        islands.drain(first + older..left_out + older);
+        islands.drain(..first);
+        follows_untold = u64::from(first > 0) | u64::from(first < left_out) << older;
+    } else if islands.len() > most_islands {
         let middle = most_islands - newest - 1..islands.len() - newest;
         let joined = islands[middle.start].start..islands[middle.end - 1].end;
         islands.splice(middle, [joined]);
@@ -256,7 +302,7 @@ fn holding(now: Time, feed: &Feed, most_islands: usize, is_exact: bool) -> Holdi
         true => Frontier::Near((frontier & NEAR_MASK) as u8),
         false => Frontier::Exact(frontier),
     };
-    Holding { origin: feed.origin, frontier, islands }
+    Holding { origin: feed.origin, frontier, islands, follows_untold }
 }
 
 /// Takes a frame's holding of a feed, or that it has none.
@@ -299,6 +345,9 @@ pub fn acknowledge(feed: &mut Feed, from: NodeId, holding: Option<&Holding>, sta
     ack.islands.clear();
     let islands = holding.islands.iter();
     ack.islands.extend(islands.map(|island| ack.frontier + island.start..ack.frontier + island.end));
+    if holding.follows_untold > 0 {
+        ack.recall_untold(holding.follows_untold);
+    }
     if let Frontier::OfBoot(..) = holding.frontier {
         ack.settled = (ack.frontier, ack.islands.clone());
     }

@@ -203,16 +203,15 @@ impl Urgent {
         let (_, oldest) = *owed.part.get_or_insert((feed.boot, newest));
         // An older acknowledgement may be of the node's last boot.
         let mut covers = feed.covers.to(&self.schema.team, node);
-        covers.any(|at| *at >= session.opened_at)
-            && passes(now, feed, feed.acks[node.index()].frontier, oldest, newest)
+        covers.any(|at| *at >= session.opened_at) && has_version(now, feed, node, oldest, newest)
     }
 }
 
-/// Whether a frontier shows that its node has one of a key's versions, from part `oldest` to part `newest`. It passes a
-/// superseded one that has not arrived too, but only when that is no longer young.
-fn passes(now: Time, feed: &Feed, frontier: u64, oldest: u64, newest: u64) -> bool {
+/// Whether `node` has one of a key's versions, from part `oldest` to part `newest`. It acknowledges a superseded one that has
+/// not arrived too, but only when that is no longer young.
+fn has_version(now: Time, feed: &Feed, node: NodeId, oldest: u64, newest: u64) -> bool {
     let Some(head) = feed.record_at(newest).map(|parts| &feed.parts[parts.start]) else { return false };
     let young = feed.parts.iter().rev().take_while(|part| part.is_young(now) && part.seq >= oldest);
     let mut versions = young.filter(|part| part.index == 0 && part.line == head.line).chain([head]);
-    versions.any(|part| part.seq + part.count <= frontier)
+    versions.any(|part| feed.is_acknowledged(part.seq..part.seq + part.count, node))
 }

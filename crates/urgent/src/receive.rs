@@ -93,6 +93,7 @@ impl Urgent {
         } else {
             feed.tighten(&held);
             feed.told.doubt(envelope.sender);
+            feed.focus.note(part.seq);
         }
         self.questions[links.radio].has_news |= part.relayed.is_none();
         feed.has_spoken |= is_first_hand;

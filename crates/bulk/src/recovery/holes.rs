@@ -133,7 +133,8 @@ impl Bulk {
             _ if cx.store.is_for_askers(no) => false,
             true => cx.store.acked_by_all(no) <= run.prefix(),
             false => {
-                cx.store.has_records(no) && (!cx.store.is_guest() || !cx.store.keeping_for_me(no).is_empty())
+                cx.store.has_records(no)
+                    && (!cx.store.is_guest() || cx.store.named_observers(no).contains(cx.store.me))
             }
         };
         let pruned = run.prefix()..nodes.iter().map(|node| node.pruned).max().unwrap_or(0);

@@ -4,6 +4,8 @@
 //! skips them once every keeper has signed, and no timer stands in for that. A node that holds their start says so instead.
 //! Those between the two then need again what they have pruned or skipped, and carry it, across sleeps too.
 //!
+//! A node that is a copy for an absent teammate, by its role or as a custodian, fetches in the same way what it passed before it was one.
+//!
 //! Only the asker begins a round, and the highest round wins. It ends one by signing for everybody.
 
 use std::collections::BTreeSet;
@@ -64,7 +66,7 @@ impl Recall {
     fn awaited(&self, store: &Store) -> NodeSet {
         let origin = NodeSet::of(store[self.run].name.origin) & store.awaited();
         let needed = match store.is_guest() && !store.is_carried(self.run) {
-            true => store.awaited_before_skip(self.run, self.signed),
+            true => store.keeping_for_me(self.run),
             false => store.keepers(self.run) | origin,
         };
         (needed | (self.holders & store.awaited())) - self.signed
@@ -168,10 +170,29 @@ impl Bulk {
                 first_held => {
                     range.end = first_held;
                     signed.insert(me);
+                    // The asker's settings may not name them yet.
+                    if store.named_observers(*no).contains(asker) {
+                        *holders |= store.custodians(*no) - *signed;
+                    }
                 }
             }
         }
         if rumour.fact != before {
+            rumour.retell();
+            self.teller.hasten(cx.now, cx.links.neighbours);
+        }
+    }
+
+    /// Signs for the absent nodes other than custodians, if an observer asks for bytes that it has had before it lost its disk.
+    fn excuse_absent(&mut self, cx: &Context, key @ (.., asker): Key) {
+        let (store, Some(rumour)) = (&*cx.store, self.recalls.known.get_mut(&key)) else { return };
+        let Recall { run: no, range, signed, holders, .. } = &mut rumour.fact;
+        let custodians = store.schema[store[*no].name.kind].custodians();
+        let absent = (store.keeping_for_observers(*no) & store.out_of_reach())
+            - (custodians | *holders | *signed | NodeSet::of(asker));
+        let had = store.once_observed(*no, asker);
+        if !absent.is_empty() && range.start < had && store.named_observers(*no).contains(asker) {
+            (range.end, *signed) = (range.end.min(had), *signed | absent);
             rumour.retell();
             self.teller.hasten(cx.now, cx.links.neighbours);
         }
@@ -192,6 +213,7 @@ impl Bulk {
         let mut others = Vec::new();
         for (_, key @ (.., asker)) in open {
             self.answer_recall(cx, key);
+            self.excuse_absent(cx, key);
             let recall = self.recalls.known.get(&key).map(|recall| recall.fact.clone());
             others.extend(recall.filter(|recall| recall.is_open(cx.store)).map(|recall| (asker, recall)));
         }
@@ -199,10 +221,16 @@ impl Bulk {
             cx.store.save(Section::Recalls, &[], &others);
         }
         others.retain(|(asker, _)| cx.store.awaited().contains(*asker));
-        let carried = cx.store.bulk_runs().map(|(no, _)| no).filter(|no| cx.store.has_recalled(*no));
+        let has_part = |no: &RunNo| {
+            cx.store.has_recalled(*no) || cx.store.has_arrears(*no) || cx.store.keeps_for_observers(*no)
+        };
+        let carried = cx.store.bulk_runs().map(|(no, _)| no).filter(has_part);
         for no in carried.chain(others.iter().map(|(_, recall)| recall.run)).collect::<BTreeSet<_>>() {
+            let origin = cx.store[no].name.origin;
+            cx.store.clear_arrears(no, self.views[no as usize].nodes[origin.index()].pruned);
             let parts = others.iter().filter(|(_, recall)| recall.run == no);
-            let parts = parts.map(|(asker, recall)| self.part_in(cx, *asker, recall));
+            let parts =
+                parts.map(|(asker, recall)| self.part_in(cx, *asker, recall)).chain(self.own_parts(cx, no));
             let (kept, needed) = parts.fold((u64::MAX, u64::MAX), |a, b| (a.0.min(b.0), a.1.min(b.1)));
             let prefix = cx.store[no].prefix();
             cx.store.set_recalled(no, kept, needed);
@@ -234,6 +262,25 @@ impl Bulk {
         // A way to the asker can outlast it, and a neighbour needs the bytes only once it has heard who holds them.
         let kept = if cx.store.has_room_to_spare() { start } else { first_need(neighbours) };
         (kept, first_need(behind))
+    }
+
+    /// The same for this node's arrears, and for its custody. Teammates in reach get those bytes without it.
+    fn own_parts(&self, cx: &Context, no: RunNo) -> impl Iterator<Item = (u64, u64)> + use<> {
+        let (store, view) = (&*cx.store, &self.views[no as usize]);
+        let part = |lacking: NodeSet, senders: NodeSet| {
+            let unheld = store.unheld(no, store.acked_by(no, lacking & store.out_of_reach())..u64::MAX);
+            let first_held = |node: NodeId| {
+                let pruned = view.nodes[node.index()].pruned;
+                let first = unheld.overlapping(pruned..u64::MAX).next()?.start.max(pruned);
+                view.spread.at(first).done.contains(node).then_some(first)
+            };
+            let senders = senders & cx.suppliers(no) & store.owed_to(no);
+            (store.acked_by(no, lacking), senders.iter().filter_map(first_held).min().unwrap_or(u64::MAX))
+        };
+        let arrears = store.has_arrears(no).then(|| part(store.keepers(no), store.teammates()));
+        let relieved = || store.keeping_for_observers(no) - store.custodians(no);
+        let custody = store.keeps_for_observers(no).then(|| part(store.awaited_observers(no), relieved()));
+        arrears.into_iter().chain(custody)
     }
 
     /// The teammates that this node's recalls have long been waiting for.

@@ -136,7 +136,8 @@ impl Bulk {
             let history = if cx.store.is_current(no) { run.durable() } else { run.prefix() };
             view.nodes[node.index()] = NodeView { moved_at: cx.now, history, ..NodeView::default() };
             self.presume(cx, no, node);
-            if !cx.store.is_covered(no) {
+            // A later run says nothing of this one's custody.
+            if !cx.store.is_covered(no) || cx.store.keeps_for_observers(no) {
                 self.teller.missed(no, node, 0);
             }
             self.hearsay.retell(cx.store, no, node);
@@ -281,7 +282,7 @@ impl Bulk {
                 // Its word on a later run does not say what it has skipped of this one.
                 if let Some(Ack { as_guest, .. }) = said {
                     let known = cx.store[parent].ack(from);
-                    let bare = Ack { from: len, to: len, is_rooted: false, as_guest };
+                    let bare = Ack { from: len, to: len, as_guest, ..Ack::default() };
                     self.acknowledge(cx, parent, from, if known.to < len { bare } else { known });
                 }
             }

@@ -246,7 +246,9 @@ impl Bulk {
             return;
         }
         let is_rooted = stretch.theirs.start == 0 && cx.store.is_rooted_at(no, node);
-        if (stretch.position(theirs.to), theirs.is_rooted) < (cx.store[no].ack(node).to, is_rooted)
+        let ours = cx.store[no].ack(node);
+        if (stretch.position(theirs.to), theirs.is_rooted, theirs.custody.is_some())
+            < (ours.to, is_rooted, ours.custody.is_some() && goes_on_alike)
             && says_something(cx.store, (no, node))
         {
             self.hearsay.plan((no, node), NodeSet::of(from));
@@ -301,11 +303,15 @@ impl Bulk {
             self.introduce(cx, no);
         }
         let is_meeting = self.is_finding_present(cx.now);
+        self.add_views(cx);
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();
             if !is_meeting {
                 cx.store.shed_part(no);
                 cx.store.follow_keepers(cx.now, no);
+            }
+            if self.views[no as usize].told_custody != cx.store.custody(no) {
+                self.introduce(cx, no);
             }
             match cx.store[no].prefix().cmp(&prefix) {
                 Ordering::Less => self.introduce(cx, no),

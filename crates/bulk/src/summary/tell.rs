@@ -342,6 +342,7 @@ impl Bulk {
         if !self.names.push(cx.store, no, listeners, draft, summary) {
             return false;
         }
+        self.views[no as usize].told_custody = ack.custody;
         self.teller.limits.extend(limit.map(|limit| (no, limit)));
         self.note_told(cx, outlet, no, listeners, untold_from);
         true

@@ -2,6 +2,7 @@
 
 mod branches;
 mod carriers;
+mod custody;
 mod history;
 mod intake;
 mod keys;

@@ -9,6 +9,7 @@
 
 pub(super) mod absent;
 pub(super) mod claims;
+mod custody;
 mod history;
 mod intake;
 pub(super) mod left_out;

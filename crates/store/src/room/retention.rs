@@ -1,8 +1,5 @@
 //! What a type's `keep` adds to pruning: history that must stay, and history that goes although there is room.
 //!
-//! An observer in a type's `to` is waited for by the type's *custodians*. While none of them is a voter or member, every keeper
-//! waits, unless it is told not to.
-//!
 //! An age is this disk's running time since it stored the record, so no jump of a clock prunes anything.
 //!
 //! Invariant: `keep` only narrows or hastens the pruning of history. It has no say in what is owed or unread.
@@ -11,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_log::{Log, RunNo};
-use rille_types::{Keep, NodeId, NodeSet, Time, TypeId};
+use rille_types::{Keep, Time, TypeId};
 
 use crate::{Store, table};
 
@@ -125,64 +122,11 @@ impl Store {
     pub(super) fn retained_from(&self, no: RunNo) -> u64 {
         match self.is_kept_always(self[no].name.kind) {
             true => 0,
-            false => self.acked_by(no, self.awaited_observers(no)).max(self.aged_end(no)),
+            false => self.observed_end(no).max(self.aged_end(no)),
         }
     }
 
     pub(super) fn is_kept_always(&self, kind: TypeId) -> bool {
         self.keep(kind) == Some(Keep::Always)
-    }
-
-    /// The observers for which this node keeps a run.
-    pub(super) fn awaited_observers(&self, no: RunNo) -> NodeSet {
-        let (name, def) = (self[no].name, &self.schema[self[no].name.kind]);
-        let observers = def.to.unwrap_or(NodeSet::EMPTY) & self.roles().observers() & self.teammates();
-        let waits = || match self.keep(name.kind) {
-            Some(Keep::WhileRoom) => false,
-            Some(Keep::Delivered | Keep::Always) => true,
-            Some(Keep::For(_)) | None => {
-                (!self.is_guest() || name.origin == self.me)
-                    && (def.custodians() & self.keepers(no)).is_empty()
-            }
-        };
-        if !observers.is_empty() && self.keeps_history(name.kind) && waits() {
-            observers
-        } else {
-            NodeSet::EMPTY
-        }
-    }
-
-    /// The keepers that wait for this node, as an observer, and so may have what others have pruned of a run.
-    pub fn keeping_for_me(&self, no: RunNo) -> NodeSet {
-        self.keeping_for(no, NodeSet::of(self.me))
-    }
-
-    /// Whether an observer in reach will recall what it lacks of a run.
-    pub fn is_kept_for_observer(&self, no: RunNo) -> bool {
-        !self.keeping_for(no, self.targets(no) & self.roles().observers()).is_empty()
-    }
-
-    fn keeping_for(&self, no: RunNo, observers: NodeSet) -> NodeSet {
-        let (def, keepers) = (&self.schema[self[no].name.kind], self.keepers(no));
-        let is_named =
-            self.keeps_history(self[no].name.kind) && def.to.is_some_and(|to| !(to & observers).is_empty());
-        let waits = |node: &NodeId| match def.retention.of(*node) {
-            Some(Keep::WhileRoom) => false,
-            Some(Keep::Delivered | Keep::Always) => true,
-            Some(Keep::For(_)) | None => (def.custodians() & keepers).is_empty(),
-        };
-        keepers.iter().filter(|_| is_named).filter(waits).collect()
-    }
-
-    /// Those whose word this observer needs before it skips pruned bytes, once `signed` have said that they hold none.
-    ///
-    /// A keeper speaks for those out of reach that have its `keep`. Not so for a named custodian, which may be there in case another loses its disk.
-    pub fn awaited_before_skip(&self, no: RunNo, signed: NodeSet) -> NodeSet {
-        let (keeping, def) = (self.keeping_for_me(no), &self.schema[self[no].name.kind]);
-        let is_spoken_for = |node: &NodeId| {
-            !(def.retention.of_nodes.contains_key(node) && def.custodians().contains(*node))
-                && (keeping & signed).iter().any(|signer| def.retention.of(signer) == def.retention.of(*node))
-        };
-        keeping - self.out_of_reach().iter().filter(is_spoken_for).collect()
     }
 }

@@ -4,6 +4,8 @@
 //! the same origin supersedes it. Whatever else it passes without the record moves the start: pruned bytes, a hole that was
 //! given up, a value that another node has deleted, a delta without its base, and values that it has yet to enter.
 //!
+//! What it has pruned stays within them, unless it pruned that as a guest and [a keeper lacks it](super::arrears).
+//!
 //! Invariant: nothing that a node has said [as a guest](Ack::as_guest) stands as the word of a voter or member, whichever of
 //! the two ends has the older roster.
 
@@ -16,8 +18,8 @@ use rille_wire::{Ack, RunName};
 use crate::{Run, Store, table};
 
 /// The [`ACKED`](table::ACKED) entry: each node's `to`, its [setbacks](Store::setbacks), and the rest of its `Ack`.
-/// The last field has the nodes that spoke as guests.
-type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>, Option<NodeSet>);
+/// The last fields have the nodes that spoke as guests, and each node's custody.
+type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>, Option<NodeSet>, Vec<Option<u64>>);
 pub(super) type Setbacks = BTreeMap<NodeId, u64>;
 
 impl Run {
@@ -31,12 +33,13 @@ impl Store {
     pub fn own_ack(&self, no: RunNo) -> Ack {
         let (run, to) = (&self[no], self[no].durable().min(self[no].prefix()));
         Ack {
-            from: run.skipped.max(run.delivered).min(to),
+            from: if self.is_in_arrears(no, to) { to } else { run.skipped.max(run.delivered).min(to) },
             to,
             // Neighbours take this to mean that it needs nothing of the earlier runs.
             is_rooted: run.rooted && !self.is_fetching_before(no),
             // Every role treats claim messages alike.
             as_guest: self.is_guest() && run.name.kind != self.schema.claims,
+            custody: self.custody(no),
         }
     }
 
@@ -168,20 +171,20 @@ impl Store {
     /// Up to format 3 only `to` was saved. Such an acknowledgement vouches for no record. Format 4 saved no roles, so one
     /// with a start counts as a guest's if its node began as that.
     pub(crate) fn load_acks(&self, no: RunNo, run: &mut Run) {
-        let (acked, _, starts, as_guests) = self.saved_acks(no);
+        let (acked, _, starts, as_guests, custodies) = self.saved_acks(no);
         for (index, (ack, to)) in run.acks.iter_mut().zip(acked).enumerate() {
             let unknown = (if to == u64::MAX { 0 } else { to }, false);
             let (from, is_rooted) = starts.get(index).copied().unwrap_or(unknown);
             let node = NodeId(index as u8);
             let may_have_carried = from > 0 && self.schema.team.roles.guests().contains(node);
             let as_guest = as_guests.map_or(may_have_carried, |nodes| nodes.contains(node));
-            *ack = Ack { from, to, is_rooted, as_guest };
+            *ack = Ack { from, to, is_rooted, as_guest, custody: custodies.get(index).copied().flatten() };
         }
     }
 
     fn saved_acks(&self, no: RunNo) -> Saved {
         let read = |it: &mut table::Fields| {
-            Some((it.take_later()?, it.take_later()?, it.take_later()?, it.take_later()?))
+            Some((it.take_later()?, it.take_later()?, it.take_later()?, it.take_later()?, it.take_later()?))
         };
         table::load_with(&self.log, &table::key(table::ACKED, &no.to_be_bytes()), read).unwrap_or_default()
     }
@@ -192,7 +195,10 @@ impl Store {
         let mut entry = table::encode(&(ends, self.setbacks_of(no).cloned().unwrap_or_default(), starts));
         let team = &self.schema.team;
         let as_guests: NodeSet = team.everyone().iter().filter(|node| self[no].ack(*node).as_guest).collect();
-        if !(as_guests | team.roles.guests()).is_empty() {
+        let custodies: Vec<_> = self[no].acks.iter().map(|ack| ack.custody).collect();
+        if custodies.iter().any(Option::is_some) {
+            entry.extend(table::encode(&(Some(as_guests), custodies)));
+        } else if !(as_guests | team.roles.guests()).is_empty() {
             entry.extend(table::encode(&Some(as_guests)));
         }
         self.log.put(&table::key(table::ACKED, &no.to_be_bytes()), &entry);
@@ -203,7 +209,7 @@ impl Store {
     pub fn known_replicated(&self, no: RunNo) -> Ack {
         let key = table::key(table::REPLICATED, &no.to_be_bytes());
         let (to, from) = table::load_extended(&self.log, &key).unwrap_or_default();
-        Ack { from, to, is_rooted: true, as_guest: false }
+        Ack { from, to, is_rooted: true, ..Ack::default() }
     }
 
     pub(crate) fn save_replicated(&mut self, no: RunNo, Ack { from, to, .. }: Ack) {
@@ -233,7 +239,7 @@ impl Store {
     }
 
     /// The same for other nodes.
-    pub(crate) fn acked_by(&self, no: RunNo, nodes: NodeSet) -> u64 {
+    pub fn acked_by(&self, no: RunNo, nodes: NodeSet) -> u64 {
         nodes.iter().map(|node| self[no].ack(node).to).min().unwrap_or(u64::MAX)
     }
 

@@ -252,7 +252,7 @@ impl Store {
     }
 }
 
-pub(super) fn kept_key(no: RunNo) -> Vec<u8> {
+pub(crate) fn kept_key(no: RunNo) -> Vec<u8> {
     table::key(table::KEPT, &no.to_be_bytes())
 }
 

@@ -81,7 +81,7 @@ impl Store {
     /// Whether this node can read the `all` record that ends at `end`, or could until it was pruned. `None` if that
     /// cannot be told yet.
     pub fn has_record(&mut self, no: RunNo, end: u64) -> Option<bool> {
-        if end > self.shown_end(no) {
+        if end > self.shown_end(no) || self.is_in_arrears(no, end) {
             return None;
         } else if end > self[no].durable() || !self.is_whole(no, end)? {
             return (end <= self[no].durable()).then_some(false);

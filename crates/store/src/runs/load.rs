@@ -51,6 +51,7 @@ impl Store {
             run.end = run.top().max(stored.applied).max(run.last_span().start);
             self.load_given_up(no);
             self.load_setbacks(no);
+            self.load_arrears(no);
             self.load_skipped(no, is_damaged(kind));
             self.load_before_damage(no, is_damaged(kind));
             // Otherwise a next boot could start below what teammates have said, which would then count for its bytes.

@@ -10,6 +10,7 @@
 //! - Nothing is acknowledged beyond its end, and no acknowledgement takes a gap for a record.
 
 pub(super) mod acks;
+mod arrears;
 mod askers;
 pub(super) mod boots;
 mod branches;
@@ -33,6 +34,7 @@ pub(super) mod written;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Policy, TypeId};
 use rille_wire::schema::Schema;
@@ -72,6 +74,10 @@ pub struct Runs {
     askers: askers::Askers,
     /// The runs of which bytes are [recalled].
     recalled: BTreeSet<RunNo>,
+    /// The recalled bytes that have come and wait for a commit. They count as settled all the while.
+    unsynced: BTreeMap<RunNo, RangeSet<u64>>,
+    /// Where each run's [arrears] end.
+    arrears: BTreeMap<RunNo, u64>,
 }
 
 impl Runs {
@@ -97,6 +103,8 @@ impl Runs {
             last_records: Default::default(),
             askers: Default::default(),
             recalled: BTreeSet::new(),
+            unsynced: BTreeMap::new(),
+            arrears: BTreeMap::new(),
         }
     }
 
@@ -244,6 +252,7 @@ impl Store {
 
     /// Drops the bytes of a run before `end`.
     pub(super) fn prune_until(&mut self, no: RunNo, end: u64) {
+        self.note_observed(no);
         self.log.discard(no, 0..end);
         self.runs.get_mut(no).pruned = end;
         if self[no].recalled_from.is_some() {

@@ -52,13 +52,44 @@ impl Store {
     pub(crate) fn recalled_after(&self, no: RunNo, first: u64) -> RangeSet<u64> {
         let run = &self[no];
         let Some(start) = run.recalled_from else { return RangeSet::new() };
-        let (pruned, wanted) = (0..run.pruned, start.max(first)..run.pruned.max(run.durable()));
+        self.recallable(no, start.max(first)..run.pruned.max(run.durable()))
+    }
+
+    /// The pruned and skipped bytes in `range` that the team has not given up.
+    fn recallable(&self, no: RunNo, range: Range<u64>) -> RangeSet<u64> {
+        let pruned = 0..self[no].pruned;
         let unlost = self.voids(no).gaps(&pruned).chain(self.skipped_as_pruned(no));
-        let within = |bytes: Range<u64>| bytes.start.max(wanted.start)..bytes.end.min(wanted.end);
+        let within = |bytes: Range<u64>| bytes.start.max(range.start)..bytes.end.min(range.end);
         unlost.map(within).filter(|bytes| !bytes.is_empty()).collect()
     }
 
-    fn passed_bytes(&self, no: RunNo) -> RangeSet<u64> {
+    /// Those of them that the disk does not have again. This node acknowledges them, and is no copy.
+    pub fn unheld(&self, no: RunNo, range: Range<u64>) -> RangeSet<u64> {
+        let recallable = self.recallable(no, range);
+        let missing = recallable.iter().flat_map(|bytes| self.held(no).gaps(bytes));
+        let unsynced =
+            self.runs.unsynced.get(&no).into_iter().flat_map(|bytes| bytes.intersection(&recallable));
+        missing.chain(unsynced).collect()
+    }
+
+    /// Whether recalled bytes wait for a commit.
+    pub(crate) fn has_unsynced(&self, no: RunNo) -> bool {
+        self.runs.unsynced.get(&no).is_some_and(|bytes| !bytes.is_empty())
+    }
+
+    pub(super) fn note_fetched(&mut self, no: RunNo, bytes: Range<u64>) {
+        if self[no].recalled_from.is_some() && !bytes.is_empty() {
+            self.runs.unsynced.entry(no).or_default().insert(bytes);
+        }
+    }
+
+    pub(super) fn settle_fetched(&mut self, no: RunNo, bytes: &Range<u64>) {
+        if let Some(unsynced) = self.runs.unsynced.get_mut(&no).filter(|_| !bytes.is_empty()) {
+            unsynced.remove(bytes.clone());
+        }
+    }
+
+    pub(super) fn passed_bytes(&self, no: RunNo) -> RangeSet<u64> {
         let mut passed = self.skipped_as_pruned(no);
         passed.extend(Some(0..self[no].pruned).filter(|pruned| !pruned.is_empty()));
         passed

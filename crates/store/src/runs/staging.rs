@@ -15,6 +15,7 @@ impl Store {
     /// Stores bytes that this node needs.
     pub fn put(&mut self, no: RunNo, offset: u64, bytes: &[u8]) {
         self.log.insert(no, offset, bytes);
+        self.note_fetched(no, offset..offset + bytes.len() as u64);
         self.stage(no, offset..offset + bytes.len() as u64);
     }
 
@@ -86,6 +87,7 @@ impl Store {
         self.runs.pledges.finish_commit();
         let mut grown = Vec::with_capacity(staged.len());
         for (no, range) in staged {
+            self.settle_fetched(no, &range);
             // Some of it may be needed again since the commit began.
             let Run { done, settled, .. } = self.runs.get_mut(no);
             for part in done.overlapping(&range).filter(|_| !range.is_empty()) {

@@ -50,6 +50,9 @@ struct CopyNote {
     clock: Option<u64>,
     life: Duration,
     expired_by: Duration,
+    /// Whether it was begun after the disk's last fault, so that no [doubt](crate::doubts) covers it. These follow the notes on the disk.
+    #[serde(skip)]
+    is_fresh: bool,
     #[serde(skip)]
     unread: Option<UnreadCopies>,
 }
@@ -66,7 +69,11 @@ impl LoggedCopies {
     /// Must come before the clocks are loaded. A damaged disk dates no copy, since a note could cover those of a lost one.
     pub fn load(store: &mut Store, clock: Option<u64>) -> Self {
         super::ends::forget_if_damaged(store);
-        let mut notes: Vec<CopyNote> = store.load(Section::UrgentBoots, KEY).unwrap_or_default();
+        let (mut notes, are_fresh): (Vec<CopyNote>, Vec<bool>) =
+            store.load_extended(Section::UrgentBoots, KEY).unwrap_or_default();
+        for (note, is_fresh) in notes.iter_mut().zip(are_fresh) {
+            note.is_fresh = is_fresh && store.first_stage() != Some(Stage::Behind);
+        }
         for note in &mut notes {
             note.clock.take_if(|_| store.opened_damaged());
             if let Some(run) = store.get(note.run)
@@ -121,6 +128,7 @@ impl LoggedCopies {
         let stream = |no| store.get(no).map(|run| (run.name.kind, run.name.origin));
         if let Some(last) = self.notes.iter_mut().rfind(|note| stream(note.run) == stream(run)) {
             if (last.run, last.bytes.end, last.clock, last.life) == (run, u64::MAX, self.clock, life)
+                && last.is_fresh
                 && boots.time_left(now, last.expired_by) >= life
             {
                 return;
@@ -129,7 +137,15 @@ impl LoggedCopies {
         }
         self.sweep(now, boots, store);
         let (bytes, expired_by) = (store[run].top()..u64::MAX, boots.deadline(now, life + life / SLICES));
-        self.notes.push(CopyNote { run, bytes, clock: self.clock, life, expired_by, unread: None });
+        self.notes.push(CopyNote {
+            run,
+            bytes,
+            clock: self.clock,
+            life,
+            expired_by,
+            is_fresh: true,
+            unread: None,
+        });
         self.save(store);
     }
 
@@ -157,7 +173,8 @@ impl LoggedCopies {
 
     fn save(&self, store: &mut Store) {
         if !self.notes.is_empty() {
-            store.save(Section::UrgentBoots, KEY, &self.notes);
+            let are_fresh: Vec<_> = self.notes.iter().map(|note| note.is_fresh).collect();
+            store.save(Section::UrgentBoots, KEY, &(&self.notes, are_fresh));
         }
         self.list_clocks(store);
     }
@@ -217,9 +234,8 @@ impl Urgent {
     /// A note's unread copies, once they can be dated, and floors would tell of the successors of its values.
     fn ready_copies(&self, index: usize) -> Option<UnreadCopies> {
         let note = &self.copies.notes[index];
-        note.unread
-            .clone()
-            .filter(|it| self.date_copy(note.clock, 0).is_some() && !self.doubts.is_open(it.kind))
+        let is_sure = |it: &UnreadCopies| note.is_fresh || !self.doubts.is_open(it.kind);
+        note.unread.clone().filter(|it| self.date_copy(note.clock, 0).is_some() && is_sure(it))
     }
 
     /// The earliest that a time on a note's clock can have been. A loose date would have living parts called dead.

@@ -239,12 +239,13 @@ impl<'a> Item<'a> {
             }
             Self::Boots(boots) => boots.encode(out),
             Self::Hearsay { run, node, ack, setbacks, asks } => {
-                let (is_writer, has_start) = (ack.to == u64::MAX, ack.from > 0 || ack.as_guest);
-                let start = ack.from << 1 | u64::from(ack.as_guest);
+                let start = ack.from << 2 | u64::from(ack.custody.is_some()) << 1 | u64::from(ack.as_guest);
+                let (is_writer, has_start) = (ack.to == u64::MAX, start > 0);
                 out.push(ItemKind::Hearsay.tag(&[is_writer, has_start, ack.is_rooted, *setbacks > 0]));
                 out.push(node.0 | u8::from(*asks) << 7);
                 run.encode(out, said);
-                let numbers = [(!is_writer, ack.to), (has_start, start), (*setbacks > 0, *setbacks)];
+                let custody = (ack.custody.is_some(), ack.custody.unwrap_or(0));
+                let numbers = [(!is_writer, ack.to), (has_start, start), custody, (*setbacks > 0, *setbacks)];
                 numbers
                     .iter()
                     .filter(|(is_told, _)| *is_told)
@@ -423,8 +424,9 @@ impl<'a> Item<'a> {
                     ack: {
                         let to = if flags[0] { u64::MAX } else { take_offset(input)? };
                         let start =
-                            if flags[1] { input.varint().filter(|start| start >> 1 <= to)? } else { 0 };
-                        Ack { from: start >> 1, to, is_rooted: flags[2], as_guest: start & 1 == 1 }
+                            if flags[1] { input.varint().filter(|start| start >> 2 <= to)? } else { 0 };
+                        let custody = if start & 2 == 0 { None } else { Some(take_offset(input)?) };
+                        Ack { from: start >> 2, to, is_rooted: flags[2], as_guest: start & 1 == 1, custody }
                     },
                     setbacks: if flags[3] { take_offset(input)? } else { 0 },
                 }

@@ -24,6 +24,7 @@ const LIMITED: u8 = 8;
 const SKIPPED: u8 = 16;
 const GUEST: u8 = 32;
 const CARRIER: u8 = 64;
+const CUSTODY: u8 = 128;
 
 /// An offset or a length: its multiple of the grid, or else itself, with a lowest bit that tells which.
 fn to_word(bytes: u64) -> u64 {
@@ -50,11 +51,13 @@ pub struct Ack {
     pub is_rooted: bool,
     /// It took itself for a relay or an observer, which may pass bytes that it has never had, and drop those that it has.
     pub as_guest: bool,
+    /// As a custodian, it holds all from here up to `to` that the type's observers lack, and keeps that for them.
+    pub custody: Option<u64>,
 }
 
 impl Ack {
     /// That of a run's origin, which has whatever it adds.
-    pub const WRITER: Self = Self { from: 0, to: u64::MAX, is_rooted: false, as_guest: false };
+    pub const WRITER: Self = Self { from: 0, to: u64::MAX, is_rooted: false, as_guest: false, custody: None };
 }
 
 /// What the sender holds of a run. Within a boot, summaries add up.
@@ -85,6 +88,7 @@ impl Summary {
             (PRUNED, pruned),
             (LIMITED, self.limit.map_or(0, |limit| limit + 1)),
             (SKIPPED, self.ack.from),
+            (CUSTODY, self.ack.custody.map_or(0, |start| start + 1)),
         ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags = rare().map(|(flag, _)| flag).sum::<u8>()
@@ -136,6 +140,7 @@ impl Summary {
             to,
             is_rooted,
             as_guest: flags & GUEST != 0,
+            custody: rare(CUSTODY)?.checked_sub(1),
         };
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
@@ -264,6 +269,7 @@ mod tests {
                 to: durable,
                 is_rooted: rng.random(),
                 as_guest: rng.random(),
+                custody: rng.random_bool(0.2).then_some(durable / 2),
             },
             ask,
             extent,

@@ -421,6 +421,8 @@ pub struct Holding {
     pub frontier: Frontier,
     /// Those that it has beyond that, counted from the frontier.
     pub islands: Vec<Range<u64>>,
+    /// A bit for each island before which others have been left out. It says nothing of the parts since the last listed one.
+    pub follows_untold: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -434,6 +436,8 @@ pub enum Frontier {
 
 const EXACT_FRONTIER: u8 = 0x80;
 const BOOTS_FRONTIER: u8 = 0x81;
+/// In the count of islands.
+const HAS_UNTOLD: u8 = 0x80;
 
 impl Feedback {
     /// The most that [`Self::Has`] takes beside its holdings, and that an answer takes. In a large team, add
@@ -528,7 +532,10 @@ impl Holding {
             }
         }
         if with_islands {
-            out.push(self.islands.len() as u8);
+            out.push(self.islands.len() as u8 | if self.follows_untold > 0 { HAS_UNTOLD } else { 0 });
+            if self.follows_untold > 0 {
+                out.put_varint(self.follows_untold);
+            }
             self.islands.iter().fold(0, |after, island| {
                 put_range(out, after, island);
                 island.end
@@ -544,9 +551,11 @@ impl Holding {
             _ => return None,
         };
         let mut islands = Vec::<Range<u64>>::new();
-        for _ in 0..if with_islands { input.byte()? } else { 0 } {
+        let count = if with_islands { input.byte()? } else { 0 };
+        let follows_untold = if count & HAS_UNTOLD == 0 { 0 } else { input.varint()? };
+        for _ in 0..count & !HAS_UNTOLD {
             islands.push(take_range(input, islands.last().map_or(0, |island| island.end))?);
         }
-        Some(Self { origin, frontier, islands })
+        Some(Self { origin, frontier, islands, follows_untold })
     }
 }

@@ -15,7 +15,7 @@ use crate::roles::{give_role, team_of};
 use crate::team::*;
 
 const AGE: Keep = Keep::For(Duration::from_secs(40));
-const AMPLE: Option<u64> = Some(256 << 20);
+pub const AMPLE: Option<u64> = Some(256 << 20);
 
 fn set_keep(team: &mut Script, node: usize, kind: TypeId, keep: Keep) {
     team.team.types[kind.index()].retention.of_nodes.insert(NodeId(node as u8), keep);
@@ -23,7 +23,7 @@ fn set_keep(team: &mut Script, node: usize, kind: TypeId, keep: Keep) {
 }
 
 /// The records on a node's disk.
-fn stored(team: &Script, node: usize, kind: TypeId) -> usize {
+pub fn stored(team: &Script, node: usize, kind: TypeId) -> usize {
     team.export(node, kind).into_iter().flatten().count()
 }
 
@@ -32,7 +32,7 @@ fn problems(team: &Script, node: usize) -> String {
 }
 
 /// The `all` type is addressed to everybody by name. The last node is an observer, which is away.
-fn with_absent_observer(roles: &[Role]) -> Script {
+pub fn with_absent_observer(roles: &[Role]) -> Script {
     let mut team = team_of(&[roles, &[Observer]].concat(), BUDGET);
     team.team.types[ALL.index()].to = Some(team.team.everyone());
     (0..=roles.len()).for_each(|node| team.restart(node));
@@ -54,7 +54,7 @@ fn with_custodian(roles: &[Role]) -> Script {
 }
 
 /// Brings the observer back. Returns the records and the gaps that its subscriber gets.
-fn pass(team: &mut Script, seconds: u64) -> (usize, usize) {
+pub fn pass(team: &mut Script, seconds: u64) -> (usize, usize) {
     let observer = team.nodes.len() - 1;
     let (subscription, _) = team.subscribe(observer, ALL, Start::Token(Default::default()));
     team.in_range[observer] = true;

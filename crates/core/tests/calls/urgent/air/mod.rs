@@ -13,6 +13,7 @@ mod floors;
 mod freezes;
 mod handovers;
 mod holds;
+mod holes;
 mod hops;
 mod level;
 mod logging;

@@ -1,0 +1,29 @@
+# What counts as a copy
+
+Tests of 0.8.0 on real processes lost confirmed data in two ways. Both took "I do not need it" for "I hold it".
+
+## Pruned bytes
+
+An acknowledgement covers what its node has pruned. That is sound for a keeper, which prunes only what every keeper has had.
+It was also relied on after a promotion, and for a custodian's observers.
+
+| question | chosen | instead of |
+| --- | --- | --- |
+| A promoted observer | It notes how far it had passed each run, and confirms nothing while it lacks such bytes and a keeper does too. | The same rule without a note: then one absent newcomer stops all confirmations of every stream that has been pruned. |
+| Its progress | It fetches those bytes as it would for a recall, if the keeper that lacks them is out of reach and a neighbour has them. | Waiting for that keeper, which may take days. Or always fetching: two nodes that are promoted together would each fetch all history for the other, or wait for each other for good if nobody has it. |
+| What relieves a rover | The custodian's own word, in a new field of its acknowledgement. | Moving the acknowledgement's start with pruning. A saved start is stale, and says nothing of the future: while a revision spreads, the old and the new custodian would each prune because the other holds the records. It would also make waits for chunks need probes, and one hole that was given up would hide all before it. |
+| Whom an observer awaits before a gap | The writer and each recipient that may be keeping the records. Signers add the custodians that their own settings name. | One keeper speaking for those with the same `keep` ([retention](retention.md)), which lost records in three ways. |
+| An observer with a new disk | A node that saw the old disk acknowledge the bytes signs for the absent rovers. | Awaiting everybody, which was tried first. It brought back the stall that [retention](retention.md) describes, and its test failed. |
+
+Two suspected siblings lose nothing that was confirmed. A handover goes by the ends of acknowledgements, but bytes that every keeper has passed are history, which its node would have pruned as a member too.
+A full carrier drops what a keeper has passed, and a carrier's copy never counts as replicated.
+
+## Holes in feeds of values
+
+Only a value's writer can say that a missing part is dead, so a hole stays when the writer leaves. The question of the level went by the frontier, and was never answered.
+
+Counting islands was not enough. Beyond eight, the middle ones were joined, so the answer could have been a false yes, and a neighbour never sent what lay in those holes while the six oldest stayed.
+Feeds of lasting values now leave islands out instead, and listeners add the holdings up. A holding shows the place of the last parts that came, in vain too, so nothing rotates and an idle team stays quiet.
+Other feeds still join islands: a stream's holes are given up in order, and brief values expire within seconds.
+
+A doubt still closes with any neighbour's answer, an emptied one's too. That takes a second disk fault, and a neighbour that has only been away knows no more.
