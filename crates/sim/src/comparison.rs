@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rille_core::Receipt;
+use rille_core::{BRIEF, Keys, Link, Node, Read, Receipt};
 use rille_scenario::{FaultKind, Scenario, Trouble};
-use rille_types::{NodeId, NodeSet, Time};
+use rille_types::{NodeId, NodeSet, Policy, Team, Time, TypeId};
 
 use crate::application::Versions;
 use crate::crew::Crew;
@@ -50,6 +50,18 @@ pub fn with_receipt(
     Err(format!(
         "was told that {holder} has its {kind} {key:?} of version {version}, which {holder} does not read"
     ))
+}
+
+/// Objects if a node has a neighbour, and does not say that its long-lived time-sensitive values are in step.
+pub fn out_of_step(node: &mut Node, team: &Team, local: Time) -> Option<String> {
+    node.status(local).peers.iter().find(|peer| peer.link == Link::Up)?;
+    let (_, def) = (0..).map(TypeId).zip(&team.types).find(|&(kind, def)| {
+        let read = Read { kind, keys: Keys::One(String::new()), each_origin: true, floors: Vec::new() };
+        def.policy == Policy::Latest
+            && def.limits.is_some_and(|limits| limits.expiry > BRIEF)
+            && node.read(local, &read).is_ok_and(|values| !values.in_step)
+    })?;
+    Some(format!("has a neighbour, and is still not in step in {}", def.name))
 }
 
 /// The comparisons of neighbours. Nodes that stay connected end with the same values, whoever else is away.

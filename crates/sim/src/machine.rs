@@ -593,7 +593,16 @@ impl Machine {
         match trouble {
             Trouble::Crash => self.crash_at_next_commit = true,
             Trouble::Restart => self.stop(now),
-            Trouble::CaughtUp => self.recorder.observe(now, Observation::CaughtUp(self.me)),
+            Trouble::CaughtUp => {
+                self.recorder.observe(now, Observation::CaughtUp(self.me));
+                let local = self.clock.monotonic(now);
+                let node = self.process.as_mut().map(|process| &mut process.node);
+                if let Some(evidence) =
+                    node.and_then(|node| crate::comparison::out_of_step(node, &self.team, local))
+                {
+                    self.recorder.fail(now, self.me, evidence);
+                }
+            }
             Trouble::ClockStep(by_ms) => self.clock.step_wall(now, by_ms),
             Trouble::SlowSync(sync) => self.storage.slow_down(sync),
             Trouble::FailedSync => self.storage.fail_next_sync(),

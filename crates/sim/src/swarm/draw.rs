@@ -45,6 +45,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Conflicts => draw.conflicts(),
         Focus::Living => draw.living(),
         Focus::Guests => draw.guests(),
+        Focus::Copies => draw.partial_copies(),
         Focus::Full => draw.full(),
         Focus::Detours => draw.detours(),
         Focus::Keep if seed.is_multiple_of(3) => draw.custody(),

@@ -37,6 +37,8 @@ pub enum Focus {
     Living,
     /// Relays and observers with little room, and roles that change while their nodes are away.
     Guests,
+    /// Promoted observers that have pruned, and values behind holes whose writer has left.
+    Copies,
     /// Budgets that values, expired records or what a newcomer is owed have filled.
     Full,
     /// Types and nodes with a `keep`, and observers for which more is written than a budget holds.

@@ -3,6 +3,7 @@
 mod clients;
 mod conflicts;
 mod contacts;
+mod copies;
 mod crowds;
 mod deadline;
 mod detours;

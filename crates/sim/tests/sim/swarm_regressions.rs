@@ -40,6 +40,7 @@ in_parts!(the_first_cases_on_networks_give_no_wrong_answer: assert_clean(Focus::
 in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, 10));
 in_parts!(the_first_revisions_give_no_wrong_answer: assert_clean(Focus::Revisions, 1..=24, 10));
 in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, 10));
+in_parts!(the_first_cases_of_partial_copies_give_no_wrong_answer: assert_clean(Focus::Copies, 1..=72, 10));
 in_parts!(the_first_cases_with_a_keep_give_no_wrong_answer: assert_clean(Focus::Keep, 1..=12, 10));
 in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, 10));
 in_parts!(the_first_cases_of_crowds_give_no_wrong_answer: assert_clean(Focus::Crowds, 1..=16, 10));
