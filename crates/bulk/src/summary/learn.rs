@@ -249,7 +249,12 @@ impl Bulk {
         self.find_present(cx, no, from);
         let counts = !(summary.as_carrier && cx.store.is_recipient(no, from));
         if counts {
-            self.acknowledge(cx, no, from, if prefix == u64::MAX { Ack::WRITER } else { summary.ack });
+            self.acknowledge(
+                cx,
+                no,
+                from,
+                if prefix == u64::MAX { summary.ack.of_writer() } else { summary.ack },
+            );
         }
         if summary.ack.is_rooted {
             self.take_ancestors(cx, from, no, counts.then_some(summary.ack));

@@ -56,6 +56,8 @@ pub struct RelayedAcks {
     air: Bucket,
     /// The runs of this node's own whose acknowledgements have changed.
     own: Vec<RunNo>,
+    /// When custodians were last asked for their word, and about which run.
+    sought_custody: (Time, RunNo),
 }
 
 /// How far one outlet has got.
@@ -84,6 +86,7 @@ impl RelayedAcks {
             rounds: vec![OutletProgress::default(); outlets],
             air: Bucket::new(SHARE, SHARE * BURST.as_secs_f64(), Time::ZERO),
             own: Vec::new(),
+            sought_custody: (Time::ZERO, 0),
         }
     }
 
@@ -159,7 +162,7 @@ impl Bulk {
             (&cx.store[no], cx.store.has_carriers(no) && cx.store.followed(no).contains(node));
         // An origin that has all of its run will have whatever it adds.
         if is_counted && node == run.name.origin && ack.to >= run.end {
-            ack = Ack::WRITER;
+            ack = ack.of_writer();
         } else if cx.store.is_out_of_role(node, ack) {
             ack = Ack::default();
         }
@@ -231,23 +234,29 @@ impl Bulk {
         if !(cx.links.neighbours - self.hearsay.faint).contains(node) || cx.store.has_carriers(no) {
             // An origin that has all of the teller's run may lack a branch that has left it.
             let has_all = theirs.to == u64::MAX && goes_on_alike;
+            let custody = stretch.custody(known, theirs, known.to == u64::MAX);
             self.note_acked(
                 cx,
                 no,
                 node,
-                if has_all { Ack::WRITER } else { stretch.ack(known, theirs, false) },
+                if has_all { Ack { custody, ..Ack::WRITER } } else { stretch.ack(known, theirs, false) },
             );
         }
         if has_fallen {
             self.note_setbacks(cx, no, node, setbacks);
         }
         // A figure is compared only where both runs have the same bytes, or each side could find the other's too low.
-        if theirs.to == u64::MAX || !(goes_on_alike || stretch.theirs.contains(&theirs.to)) {
+        let seeks_custody =
+            asks && goes_on_alike && theirs.custody.is_none() && cx.store.custodians(no).contains(node);
+        if !seeks_custody
+            && (theirs.to == u64::MAX || !(goes_on_alike || stretch.theirs.contains(&theirs.to)))
+        {
             return;
         }
         let is_rooted = stretch.theirs.start == 0 && cx.store.is_rooted_at(no, node);
         let ours = cx.store[no].ack(node);
-        if (stretch.position(theirs.to), theirs.is_rooted, theirs.custody.is_some())
+        let their_end = if theirs.to == u64::MAX { u64::MAX } else { stretch.position(theirs.to) };
+        if (their_end, theirs.is_rooted, theirs.custody.is_some())
             < (ours.to, is_rooted, ours.custody.is_some() && goes_on_alike)
             && says_something(cx.store, (no, node))
         {
@@ -260,7 +269,7 @@ impl Bulk {
             {
                 self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
             }
-        } else if asks && cx.store[no].ack(node) == Ack::WRITER {
+        } else if asks && ours.to == u64::MAX && theirs.to < u64::MAX {
             self.hearsay.disputed.entry((no, node)).or_default().0.insert(from);
         } else if asks && is_nearer(cx, node, from) {
             self.seek_ack(cx.now, no, node);
@@ -304,6 +313,7 @@ impl Bulk {
         }
         let is_meeting = self.is_finding_present(cx.now);
         self.add_views(cx);
+        self.seek_custody(cx);
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();
             if !is_meeting {
@@ -319,6 +329,19 @@ impl Bulk {
                 Ordering::Equal => {}
             }
         }
+    }
+
+    /// Asks the custodians about one run after another that a node short of room keeps for want of their word.
+    fn seek_custody(&mut self, cx: &Context) {
+        let (asked_at, last) = self.hearsay.sought_custody;
+        if cx.now < asked_at + GAP || cx.store.has_room_to_spare() {
+            return;
+        }
+        let unheard = cx.store.bulk_runs().map(|(no, _)| (no, cx.store.unheard_custodians(no)));
+        let next = unheard.filter(|(_, nodes)| !nodes.is_empty()).min_by_key(|(no, _)| (*no <= last, *no));
+        let (no, nodes) = next.unwrap_or((last, NodeSet::EMPTY));
+        self.hearsay.sought_custody = (cx.now, no);
+        nodes.iter().for_each(|node| self.seek_ack(cx.now, no, node));
     }
 
     pub(crate) fn fill_hearsay(
@@ -483,7 +506,10 @@ fn stream_of(store: &Store, no: RunNo) -> Vec<RunNo> {
 
 /// Whether there is anything to pass on.
 fn says_something(store: &Store, (no, node): Pair) -> bool {
-    let has_figure = |run: &Run| (1..u64::MAX).contains(&run.ack(node).to) || store.setbacks(no, node) > 0;
+    let has_figure = |run: &Run| {
+        let Ack { to, custody, .. } = run.ack(node);
+        (1..u64::MAX).contains(&to) || custody.is_some() || store.setbacks(no, node) > 0
+    };
     store.get(no).is_some_and(|run| store.schema.is_bulk(run.name.kind) && has_figure(run))
         && store.followed(no).contains(node)
 }

@@ -69,16 +69,20 @@ impl Stretch {
             if theirs.from > self.theirs.start && to > self.start { self.position(theirs.from) } else { 0 };
         let is_rooted = theirs.is_rooted && theirs.to >= self.theirs.start
             || known.is_rooted && !(is_own_word && self.start == 0);
-        let custody =
-            theirs.custody.map(|start| if start > self.theirs.start { self.position(start) } else { 0 });
-        let custody = match () {
-            // Either may be the older word.
-            () if !is_own_word && to == known.to && self.start == 0 => custody.max(known.custody),
-            () if is_whole_run => custody,
-            () => custody.map(|start| start.max(known.custody.unwrap_or(self.start))),
-        };
+        let custody = self.custody(known, theirs, !is_own_word && to == known.to);
         let as_guest = known.as_guest || theirs.as_guest;
         Ack { from: earlier.max(skipped).min(to), to, is_rooted, as_guest, custody }
+    }
+
+    /// The same for its custody. `may_be_older`: `theirs` is hearsay, and goes no further than what was known.
+    pub fn custody(&self, known: Ack, theirs: Ack, may_be_older: bool) -> Option<u64> {
+        let custody =
+            theirs.custody.map(|start| if start > self.theirs.start { self.position(start) } else { 0 });
+        match self.start {
+            0 if may_be_older => custody.max(known.custody),
+            0 if self.theirs.end == u64::MAX => custody,
+            _ => custody.map(|start| start.max(known.custody.unwrap_or(self.start))),
+        }
     }
 
     pub fn given_up(&self, theirs: &GivenUp) -> GivenUp {

@@ -83,6 +83,17 @@ impl Store {
         )
     }
 
+    /// The custodians in reach that have not said that they are, if this node keeps some of a run for that.
+    pub fn unheard_custodians(&self, no: RunNo) -> NodeSet {
+        let others = (self.custodians(no) & self.teammates()) - self.out_of_reach();
+        let unheard: NodeSet = others.iter().filter(|node| self[no].ack(*node).custody.is_none()).collect();
+        let is_kept = || {
+            let end = if self.is_carried(no) { self.kept(no) } else { self[no].end };
+            !self.custodians(no).contains(self.me) && self.observed_end(no).max(self[no].pruned) < end
+        };
+        if !unheard.is_empty() && is_kept() { unheard } else { NodeSet::EMPTY }
+    }
+
     /// Notes how much of a run the observers have had, before some is pruned. Their disks may forget that.
     pub(crate) fn note_observed(&mut self, no: RunNo) {
         let observers = self.named_observers(no) & self.teammates();

@@ -53,7 +53,7 @@ impl Store {
         for no in self.bulk_runs().map(|(no, _)| no).collect::<Vec<_>>() {
             for node in self.schema.team.everyone().iter() {
                 let ack = self[no].ack(node);
-                let is_doubtful = promoted.contains(node) && self.has_records(no) && ack != Ack::WRITER;
+                let is_doubtful = promoted.contains(node) && self.has_records(no) && ack.to < u64::MAX;
                 if is_doubtful || self.is_out_of_role(node, ack) {
                     self.set_ack(no, node, Ack::default());
                     self.save_acked(no);

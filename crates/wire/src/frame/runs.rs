@@ -58,6 +58,11 @@ pub struct Ack {
 impl Ack {
     /// That of a run's origin, which has whatever it adds.
     pub const WRITER: Self = Self { from: 0, to: u64::MAX, is_rooted: false, as_guest: false, custody: None };
+
+    /// What it becomes once its node is known to be the run's origin, and to have all of it.
+    pub fn of_writer(self) -> Self {
+        Self { custody: self.custody, ..Self::WRITER }
+    }
 }
 
 /// What the sender holds of a run. Within a boot, summaries add up.

@@ -157,3 +157,28 @@ fn an_observer_skips_nothing_that_a_sleeping_node_keeps_for_it() {
         assert_eq!(pass(&mut team, 60), (COUNT, 0), "{case}");
     }
 }
+
+#[test]
+fn a_far_custodian_relieves_a_node_of_its_own_records_and_of_others_through_losses_and_restores() {
+    for (writer, is_restored, seed) in
+        [(0, false, 0), (0, true, 1), (1, true, 2), (3, false, 3), (3, true, 4)]
+    {
+        let mut team = with_absent_observer(&[Voter, Member, Member, Member]);
+        team.line_up();
+        let backup = team.disks[writer].copy_files();
+        write_records(&mut team, writer);
+        if is_restored {
+            team.replace_disk(writer, backup);
+            team.run(30);
+            team.write(writer, ALL, "", b"in a second run");
+        }
+        team.run(20);
+        name_custodians(&mut team, &[0]);
+        (0..4).for_each(|node| team.restart(node));
+        team.run_lossy(60_000, 50, seed);
+        team.run(30);
+        (0..4).for_each(|node| team.prune(node));
+        let held = [0, 1, 2, 3].map(|node| stored(&team, node, ALL));
+        assert_eq!(held, [COUNT + usize::from(is_restored), 0, 0, 0], "{writer}, {is_restored}");
+    }
+}
