@@ -961,3 +961,8 @@ The test now waits until the founder's status lists the newcomer, and then deman
 
 `ended-files-fill-budget` copied a running node's folder of files. Once in CI the node renamed a draft between the listing and the copy, and the set-up failed.
 The node is now frozen for the copy. The workload and the verdict are unchanged.
+
+## A delta that crosses a teammate's deletion
+
+`a_delta_that_beats_a_teammates_deletion_still_finds_its_base` demanded that no copy be needed, which took keeping deleted values for an absent origin. [That is removed](superseded.md) on purpose, so the bound on air is **eased** to one copy and one new base.
+The value must still arrive within the same 4 s. The test now also demands that each of the next three versions arrives within 2 s.

@@ -101,7 +101,7 @@ pub const CURRENT: u8 = b'L';
 pub const EARLY: u8 = b'_';
 /// Run number and start of an own value, and of a record that it replaced: both. That is kept until a peer has the value.
 pub const REPLACED: u8 = b'r';
-/// Run number and start: the end of a superseded own record that is kept until every peer has it.
+/// Run number and start: the end of a superseded record that is yet to be voided, or of a value's second copy.
 pub const STALE: u8 = b'S';
 /// Run number and start: the place of a copy whose room is a [loan](super::room::loans).
 pub const LOAN: u8 = b'+';
@@ -111,7 +111,7 @@ pub const BASE: u8 = b'a';
 pub const SPARE: u8 = b'&';
 /// Run number and start: present if that record is superseded, and is kept only as a base.
 pub const RELEASED: u8 = b'z';
-/// Run number and start: a teammate's coded value and the tombstone of another node, while deltas may still build on it.
+/// Run number and start: until format 6, the place of a teammate's coded value that another node had deleted.
 pub const DELETED: u8 = b'k';
 /// Type number, origin, key: the highest version shown of a long-lived time-sensitive value.
 pub const FLOOR: u8 = b'F';

@@ -394,7 +394,6 @@ impl Node {
         self.tidy(now);
         if self.ticks.is_multiple_of(SLOW_TICKS) {
             self.ask_about_stalled_waits(now);
-            self.store.drop_deleted();
             self.store.trace_runs();
         }
         // Open subscriptions that lag are spared only until writes are about to be refused.

@@ -22,7 +22,7 @@ impl Tidying {
         self.next_step.unwrap_or(Time::NEVER)
     }
 
-    /// Starts a search for the records that every teammate has by now, unless one is under way.
+    /// Starts a search for the copies and leftovers that may go by now, unless one is under way.
     pub fn seek_stale(&mut self) {
         self.stale_from.get_or_insert_default();
     }

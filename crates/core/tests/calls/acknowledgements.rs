@@ -10,7 +10,7 @@ use crate::team::*;
 use crate::waits::{NEW, backlog, skipped_for_a_deletion};
 
 /// Restarts a node on its disk, once `edit` has changed the table there.
-fn restart_edited(team: &mut Script, node: usize, edit: impl FnOnce(&mut Log)) {
+pub fn restart_edited(team: &mut Script, node: usize, edit: impl FnOnce(&mut Log)) {
     team.disks[node].crash(0);
     let mut log = Log::open(Arc::new(team.disks[node].clone()), None).unwrap();
     edit(&mut log);
@@ -19,7 +19,7 @@ fn restart_edited(team: &mut Script, node: usize, edit: impl FnOnce(&mut Log)) {
     team.restart(node);
 }
 
-fn entries(log: &Log, tags: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+pub fn entries(log: &Log, tags: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     let tagged = log.entries_from(b"").filter(|(key, _)| tags.contains(&key[0]));
     tagged.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
 }

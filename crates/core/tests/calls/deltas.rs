@@ -277,21 +277,27 @@ fn a_write_that_follows_its_own_nodes_deletion_at_once_arrives() {
 }
 
 #[test]
-fn a_delta_that_beats_a_teammates_deletion_still_finds_its_base() {
-    let (versions, mut team) = (versions(4), coding_team(2, None));
+fn a_delta_that_beats_a_teammates_deletion_takes_one_copy_and_the_next_versions_none() {
+    let (versions, mut team) = (versions(7), coding_team(2, None));
     write_slowly(&mut team, LATEST, &versions[..1]);
     team.in_range[0] = false;
     team.run(20);
     delete(&mut team, 1);
-    write_slowly(&mut team, LATEST, &versions[1..]);
+    write_slowly(&mut team, LATEST, &versions[1..4]);
     team.run(100);
     assert_eq!(team.get(1, LATEST, "tile"), None);
     team.restart(1);
     team.in_range[0] = true;
     let before = bulk_sent(&team);
     team.run(4);
-    assert!(bulk_sent(&team) - before < stored(&versions[0]).0 / 2, "no copy is needed");
-    assert!(team.get(1, LATEST, "tile").as_ref() == versions.last());
+    assert!(team.get(1, LATEST, "tile").as_ref() == Some(&versions[3]));
+    for version in &versions[4..] {
+        team.write(0, LATEST, "tile", version);
+        team.run(2);
+        assert!(team.get(1, LATEST, "tile").as_ref() == Some(version));
+    }
+    let sent = bulk_sent(&team) - before;
+    assert!(sent < stored(&versions[0]).0 * 5 / 2, "{sent} bytes are more than a copy and a new base");
 }
 
 #[test]

@@ -50,6 +50,7 @@ mod sleeps;
 mod starts;
 mod status;
 mod subscribers;
+mod superseded;
 mod team;
 mod tokens;
 mod undecodable;

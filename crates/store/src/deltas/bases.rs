@@ -43,7 +43,7 @@ pub struct Chains {
 }
 
 /// A key's last record, with those that it builds on.
-struct Chain {
+pub(crate) struct Chain {
     /// The whole one comes first.
     places: Vec<Range<u64>>,
     payload_len: usize,
@@ -54,6 +54,15 @@ struct Chain {
 }
 
 impl Chains {
+    /// Ends the chain of a record's key, and returns it. The deletion of a prefix ends all under that.
+    pub(crate) fn end(&mut self, kind: TypeId, key: &str) -> Option<Chain> {
+        let chains = self.by_kind.get_mut(&kind)?;
+        if let Some(prefix) = prefix_of(key) {
+            chains.retain(|key, _| !key.starts_with(prefix));
+        }
+        chains.remove(plain_key(key))
+    }
+
     fn insert(&mut self, kind: TypeId, key: &str, chain: Chain) {
         self.by_kind.entry(kind).or_default().insert(key.to_owned(), chain);
         self.writes += 1;
@@ -95,11 +104,7 @@ impl Store {
         out: &mut Vec<u8>,
     ) -> Range<u64> {
         let kind = self[no].name.kind;
-        if let Some((prefix, chains)) = prefix_of(&content.key).zip(self.chains.by_kind.get_mut(&kind)) {
-            chains.retain(|key, _| !key.starts_with(prefix));
-        }
-        let before =
-            self.chains.by_kind.get_mut(&kind).and_then(|chains| chains.remove(plain_key(&content.key)));
+        let before = self.chains.end(kind, &content.key);
         let Some(coded) = coded.filter(|coded| coded.len >= LEAST_BYTES && self.schema.is_bulk(kind)) else {
             return self.reserve(no, content, out);
         };

@@ -3,8 +3,7 @@
 //! Each delta that has been written or read *pins* its base. A pinned record that is superseded is only *released*, and
 //! becomes void with the last of its deltas. If damage takes a base for good, its deltas become void with it.
 //!
-//! A value that another node has deleted stays too, because its origin goes on building on it until it hears of that.
-//! Where room is short it goes at once.
+//! A delta that has crossed a teammate's deletion finds no base. It is void here and noted as skipped, and a copy brings its value.
 //!
 //! Invariant: no base of a pinning delta is void.
 
@@ -20,9 +19,6 @@ use crate::{Current, Store, table};
 pub struct Pins {
     /// For each base, by run and start: its end, and how many deltas pin it.
     bases: BTreeMap<(RunNo, u64), (u64, u32)>,
-    /// The deleted values on which their origins built no more at the last look. From the second such look on, each has the
-    /// end that its run had at that look.
-    abandoned: BTreeMap<Place, Option<u64>>,
 }
 
 impl Pins {
@@ -49,6 +45,7 @@ impl Store {
                 .into_iter()
                 .for_each(|tag| table::delete_tagged(&mut self.log, tag));
         }
+        self.release_deleted();
         let pinning: Vec<_> = self.pinning().collect();
         pinning.iter().for_each(|(_, base)| self.pins.add(*base));
         for (delta, base) in pinning {
@@ -111,63 +108,11 @@ impl Store {
         }
     }
 
-    /// Returns whether a teammate's value must stay for now, although `winner` has taken its place.
-    pub(crate) fn keep_deleted(&mut self, value: Current, winner: Current) -> bool {
-        let origin = self[value.run].name.origin;
-        let is_kept = ![self.me, self[winner.run].name.origin].contains(&origin)
-            && self.fetch(value).is_none_or(|content| content.payload.compressed);
-        if is_kept {
-            table::save(
-                &mut self.log,
-                &key(table::DELETED, value.run, value.start),
-                &(value.place(), winner.place()),
-            );
-        }
-        is_kept
-    }
-
-    /// Drops the deleted values on which their origins will build no more, once all that those wrote until then is entered.
-    ///
-    /// An acknowledgement may come a little before the news of the last deltas, so that is counted at the second call.
-    /// A delta that is later still is void here and noted as skipped, and a copy brings its value.
-    pub fn drop_deleted(&mut self) {
-        let before = std::mem::take(&mut self.pins.abandoned);
-        for (value, tombstone) in self.deleted() {
-            let Some(run) = self.get(value.run) else {
-                self.forget_deleted(value);
-                continue;
-            };
-            let (origin, boot_end) = (run.name.origin, run.span_at(value.start).end);
-            let knows =
-                self.get(tombstone.run).is_some_and(|deleter| deleter.ack(origin).to >= tombstone.end);
-            if knows || self.retired.contains(origin) || run.applied >= boot_end {
-                let end = before.get(&value).map(|end| end.unwrap_or(run.end.min(boot_end)));
-                match end.is_some_and(|end| run.applied >= end) {
-                    true => self.forget_deleted(value),
-                    false => _ = self.pins.abandoned.insert(value, end),
-                }
-            }
-        }
-    }
-
-    /// Drops them all if room is short. A full node could not take the rest of their runs, for which they wait.
-    pub(crate) fn drop_deleted_for_room(&mut self) {
-        if !self.has_room_to_spare() {
-            self.deleted().into_iter().for_each(|(value, _)| self.forget_deleted(value));
-        }
-    }
-
-    /// Each deleted value that is kept, with its tombstone.
-    fn deleted(&self) -> Vec<(Place, Place)> {
-        let deleted = table::load_tagged(&self.log, table::DELETED).map(|(_, places)| places);
-        deleted.filter(|(value, _): &(Place, Place)| !self.is_left_out(value.run)).collect()
-    }
-
-    fn forget_deleted(&mut self, Place { run, start, end }: Place) {
-        self.log.delete(&key(table::DELETED, run, start));
-        if self.get(run).is_some() {
-            self.drop_superseded(run, start..end);
-        }
+    /// Lets go of the deleted values that format 6 and older ones kept for their origins' deltas.
+    fn release_deleted(&mut self) {
+        let deleted: Vec<Place> = table::load_tagged(&self.log, table::DELETED).map(|(_, it)| it).collect();
+        table::delete_tagged(&mut self.log, table::DELETED);
+        deleted.into_iter().for_each(|value| self.void_later(value.run, &(value.start..value.end)));
     }
 
     /// Voids the deltas whose bases a new void has cut. Only damage lets that happen.

@@ -31,7 +31,7 @@ impl Store {
     pub fn own_ack(&self, no: RunNo) -> Ack {
         let (run, to) = (&self[no], self[no].durable().min(self[no].prefix()));
         Ack {
-            from: run.skipped.max(run.delivered).min(to),
+            from: run.skipped.max(run.unentered_end).max(run.delivered).min(to),
             to,
             // Neighbours take this to mean that it needs nothing of the earlier runs.
             is_rooted: run.rooted && !self.is_fetching_before(no),
@@ -75,6 +75,11 @@ impl Store {
             self.save_skipped(no);
             self.repeat_run(no);
         }
+    }
+
+    /// The same for as long as the values before `end` wait to be entered. A later call takes it back.
+    pub(crate) fn note_unentered(&mut self, no: RunNo, end: u64) {
+        self.runs.get_mut(no).unentered_end = end;
     }
 
     /// Each bulk run has this entry from its start, so that its absence shows an older format or damage.

@@ -51,6 +51,8 @@ pub struct Run {
     pub(super) acks: Vec<Ack>,
     /// This node may have passed records before this without having them.
     pub skipped: u64,
+    /// While values wait to be entered, where they end. The node does not vouch for them until then. That is not saved.
+    pub(crate) unentered_end: u64,
     /// No byte from here on has been sent in this boot.
     pub sent: u64,
     /// Nor have these bytes of this boot, which wanted ones have passed.
@@ -92,6 +94,7 @@ impl Run {
             applied: 0,
             acks: (0..team_size).map(ack).collect(),
             skipped: 0,
+            unentered_end: 0,
             sent: 0,
             passed_over: RangeSet::new(),
             listeners: NodeSet::EMPTY,

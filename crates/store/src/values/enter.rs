@@ -91,10 +91,9 @@ impl Store {
             };
             self.note_applied(no, end);
         }
-        if !is_read && self[no].name.origin != self.me && self[no].applied < self[no].durable() {
-            // These bytes are acknowledged before readers get them, or anything shows whether their deltas have bases.
-            self.note_skipped(no, self[no].durable());
-        }
+        // These bytes are acknowledged before readers get them, or anything shows whether their deltas have bases.
+        let is_late = !is_read && self[no].name.origin != self.me && self[no].applied < self[no].durable();
+        self.note_unentered(no, if is_late { self[no].durable() } else { 0 });
         if self[no].applied != before {
             self.save_run(no);
             self.note_entered(no, before);
@@ -179,6 +178,10 @@ impl Store {
             self.values.put_off.extend(self.unentered(kind).collect::<Vec<_>>());
         }
         if let Some(deleted) = deleted_key(key) {
+            if origin != self.me {
+                // Teammates have dropped the bases.
+                self.chains.end(kind, key);
+            }
             let below = self.entries_of_key(kind, deleted).filter(|entry| self.deletes((key, new), *entry));
             for (key, value) in below.map(|(key, value)| (key.to_owned(), value)).collect::<Vec<_>>() {
                 self.set_current(kind, &key, self[value.run].name.origin, None);

@@ -1,8 +1,11 @@
 //! When a superseded `latest` record becomes *void*, so that its room is freed and peers are told to skip it.
 //!
-//! That must not cost a replicated value. A relay voids a record at once, because it is a second disk for the
-//! successor. The successor's origin does so if nobody has been sent the record, or everybody has it. Otherwise it waits until a
-//! teammate has the successor, so that one absent node does not make it keep every version.
+//! Invariant: a node voids a record only for a successor that is durable on its own disk. So each disk that had the record goes on
+//! holding it or something later, and no replicated write loses a disk, whatever teammates have or have said.
+//!
+//! When to void is then only a matter of what teammates get soonest. A relay does so at once. The successor's origin does if nobody
+//! has been sent the record, or everybody has it. Otherwise it finishes sending the record: it keeps that until any one teammate is past
+//! the successor, or room is short. An absent node has no say. One that has skipped the record gets a copy if the successor is lost.
 //!
 //! A large record is *spared* while it is the next that a neighbour needs. One that is slower than the writer would otherwise
 //! never finish any version.
@@ -19,7 +22,6 @@ use rille_log::RunNo;
 use rille_types::{NodeSet, Policy, Version};
 use rille_wire::{Ack, RunName};
 
-use super::tombstone::plain_key;
 use crate::Store;
 use crate::record::Content;
 use crate::table::{self, Current};
@@ -43,8 +45,6 @@ impl Store {
     pub(super) fn supersede(&mut self, loser: Current, winner: Current) {
         if self.schema[self[loser.run].name.kind].policy != Policy::Latest {
             return self.note_prunable(loser);
-        } else if self.keep_deleted(loser, winner) {
-            return;
         }
         self.keep_or_drop(loser, winner);
     }
@@ -106,19 +106,15 @@ impl Store {
     }
 
     fn keep_stale(&mut self, loser: Current, winner: Current) {
-        if self.is_of_this_boot(winner.run, winner.end) {
-            // A tombstone supersedes the one before it, and a value of each origin.
-            let key = [table::place_key(table::REPLACED, winner), table::encode(&(loser.run, loser.start))]
-                .concat();
-            table::save(&mut self.log, &key, &(winner, loser));
-        } else {
-            self.keep_for_all(loser);
-        }
+        // A tombstone supersedes the one before it, and a value of each origin.
+        let key =
+            [table::place_key(table::REPLACED, winner), table::encode(&(loser.run, loser.start))].concat();
+        table::save(&mut self.log, &key, &(winner, loser));
     }
 
-    /// After a disk fault a winner may be lost, and then only the loser's own acknowledgements count.
-    fn keep_for_all(&mut self, loser: Current) {
-        table::save(&mut self.log, &stale_key(loser.run, loser.start), &loser.end);
+    /// Has a later [search](Self::drop_stale) void a superseded record, in the next boot at the latest.
+    pub(crate) fn void_later(&mut self, no: RunNo, range: &Range<u64>) {
+        table::save(&mut self.log, &stale_key(no, range.start), &range.end);
     }
 
     /// Notes a second record of a current value. It stays as long as that does, because a peer may lack either.
@@ -135,21 +131,17 @@ impl Store {
         }
     }
 
-    /// Voids the superseded own records whose successors a teammate has acknowledged. Returns whether that takes
+    /// Voids the kept records whose successors a teammate is past, and all if room is short. Returns whether that takes
     /// another step.
     pub fn drop_replaced(&mut self) -> bool {
-        let mut from = vec![table::REPLACED];
+        let (mut from, is_short) = (vec![table::REPLACED], !self.has_room_to_spare());
         for _ in 0..STEP_RECORDS {
             let Some((key, winner, loser)) = self.first_replaced(&from) else { return false };
-            if self.get(winner.run).is_some() && self.acked_by_any(winner.run) >= winner.end {
+            if self.get(winner.run).is_some() && (is_short || self.is_passed(winner)) {
                 self.log.delete(&key);
-                // A teammate acknowledges a void too.
-                let is_held = self.holds(winner.run, &(winner.start..winner.end));
-                match is_held && self.is_replicated(winner) {
-                    // Damage has taken its run's name, and the bytes went with that.
-                    _ if self.get(loser.run).is_none() => {}
-                    true => self.drop_superseded(loser.run, loser.start..loser.end),
-                    false => self.keep_unless_deleted(loser),
+                // Damage may have taken its run's name, and the bytes with that.
+                if self.get(loser.run).is_some() {
+                    self.drop_superseded(loser.run, loser.start..loser.end);
                 }
             } else {
                 from = table::key(table::REPLACED, &(winner.run + 1).to_be_bytes());
@@ -158,14 +150,9 @@ impl Store {
         true
     }
 
-    /// Keeps a record for all, or until a teammate's tombstone supersedes it. That is on two disks.
-    fn keep_unless_deleted(&mut self, loser: Current) {
-        let Some(Content { key, version, .. }) = self.fetch(loser) else { return self.keep_for_all(loser) };
-        table::save(
-            &mut self.log,
-            &stale_key(loser.run, loser.start),
-            &(loser.end, Some((key, version)), true),
-        );
+    /// Whether a teammate of any role needs no more of a record, or no keeper is left.
+    fn is_passed(&self, Current { run, end, .. }: Current) -> bool {
+        self.teammates().iter().any(|node| self[run].ack(node).to >= end) || self.keepers(run).is_empty()
     }
 
     /// The first such entry from a key on: its own key, the winner and the loser.
@@ -175,11 +162,10 @@ impl Store {
         Some((key.to_vec(), winner, loser))
     }
 
-    /// Voids the superseded own records that every teammate has acknowledged by now, and the copies of superseded values.
+    /// Voids the copies of superseded values, and the superseded records that an earlier boot has left.
     ///
     /// The first step starts `from` nothing, and each returns where the next does.
     pub fn drop_stale(&mut self, from: &[u8]) -> Option<Vec<u8>> {
-        self.drop_deleted_for_room();
         let mut entries = table::tagged_from(&self.log, table::STALE, from);
         let stale: Vec<_> = entries
             .by_ref()
@@ -188,21 +174,11 @@ impl Store {
                 let (run, start) = key.split_first_chunk()?;
                 let (no, start) = (RunNo::from_be_bytes(*run), u64::from_be_bytes(start.try_into().ok()?));
                 let entry = table::key(table::STALE, key);
-                let (end, copied, is_original): (u64, Option<(String, Version)>, bool) =
-                    table::decode(&self.log, (&entry, value), |it| {
-                        Some((it.take()?, it.take_later()?, it.take_later()?))
-                    })?;
+                let (end, copied): (u64, Option<(String, Version)>) =
+                    table::decode(&self.log, (&entry, value), |it| it.take_extended())?;
                 let name = self.get(no)?.name;
                 let may_go = match copied {
-                    None => self.acked_by_all(no) >= end,
-                    Some((key, version)) if is_original => {
-                        let is_theirs =
-                            |it: Current| it.version > version && self[it.run].name.origin != self.me;
-                        self.acked_by_all(no) >= end
-                            || self
-                                .tombstone_over(name.kind, plain_key(&key), name.origin, version)
-                                .is_some_and(is_theirs)
-                    }
+                    None => !self.is_spared(no, start),
                     Some((key, version)) => self.is_superseded(name.kind, &key, name.origin, version),
                 };
                 may_go.then_some((entry, no, start..end))
@@ -278,8 +254,7 @@ impl Store {
         if self.release(no, range.start) {
             return;
         } else if let Some(spared) = self.worth_sparing(no, &range) {
-            // This frees it if the node restarts first.
-            table::save(&mut self.log, &stale_key(no, range.start), &range.end);
+            self.void_later(no, &range);
             return self.spare(no, spared);
         }
         self.void_value(no, range);
