@@ -1,23 +1,24 @@
 #!/usr/bin/env python3
 """While one teammate is away, a writer keeps its rewritten and deleted values, until it refuses writes.
 
-Of three nodes with budgets of 32 MiB, n2 is off. Each day n0 rewrites a map of 4 MB in 6,000 keys, and waits until n1 has it.
+Of three nodes with budgets of 64 MiB, n2 is off. Each day n0 rewrites a map of 12,000 small keys, and waits until n1 has it.
 With `--prefixes` each day's map is new, and is then deleted in two halves. With `--restart` n0 restarts just after that.
-Expected: every day's map is taken, as it is with `--control`, where n2 stays on. In the end n2 gets the last one.
+Expected: every day's map is taken, and n0's disk ends with just the last, as with `--control`, where n2 stays on. n2 then gets that.
 """
 # Variants: --prefixes, --prefixes --restart
 
+import json
 import os
+import subprocess
 import sys
-import time
 
 import rille
 
 import lab
 from store_lab import CONTROL, MIB, Team, verdict
 
-DAYS, KEYS, SIZE = 9, 3000, 700
-team = Team(3, {"map": dict(policy="latest", urgency="key")}, rate=100_000_000, budget=32 * MIB)
+DAYS, KEYS, SIZE = 4, 6000, 100
+team = Team(3, {"map": dict(policy="latest", urgency="key")}, rate=1_000_000_000, budget=64 * MIB)
 team.start(*team.names)
 client = team.client("n0")
 lab.need(
@@ -45,7 +46,16 @@ for day in range(DAYS):
         if "--restart" in sys.argv:
             team.restart("n0")
         lab.need(lambda: client.wait_received(receipts[-1], "n1", timeout=60), 1, "n1 lacks the deletions")
-    time.sleep(0.5)
+
+
+def held():
+    """The values on n0's disk, current or not."""
+    lines = subprocess.check_output([team.rille, "export", team.dir("n0"), "--type", "map"]).splitlines()
+    return sum("deleted" not in json.loads(line) for line in lines)
+
+
+if not lab.until(lambda: held() == len(keys) + 1, 45, 1):
+    verdict(False, f"n0 holds {held()} values for {len(keys) + 1} keys")
 
 if not CONTROL:
     team.start("n2")
