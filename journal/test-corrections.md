@@ -966,3 +966,8 @@ The node is now frozen for the copy. The workload and the verdict are unchanged.
 
 Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
 The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.
+
+## A delta that crosses a teammate's deletion
+
+`a_delta_that_beats_a_teammates_deletion_still_finds_its_base` demanded that no copy be needed, which took keeping deleted values for an absent origin. [That is removed](superseded.md) on purpose, so the bound on air is **eased** to one copy and one new base.
+The value must still arrive within the same 4 s. The test now also demands that each of the next three versions arrives within 2 s.
