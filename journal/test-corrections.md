@@ -971,3 +971,7 @@ The audit demanded a higher number only where status said `anonymous`. It now de
 
 `a_delta_that_beats_a_teammates_deletion_still_finds_its_base` demanded that no copy be needed, which took keeping deleted values for an absent origin. [That is removed](superseded.md) on purpose, so the bound on air is **eased** to one copy and one new base.
 The value must still arrive within the same 4 s. The test now also demands that each of the next three versions arrives within 2 s.
+## A node that cannot write its revision
+
+`test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
+The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.

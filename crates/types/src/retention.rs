@@ -30,6 +30,8 @@ impl FromStr for Keep {
             "while-room" => Ok(Self::WhileRoom),
             "delivered" => Ok(Self::Delivered),
             "always" => Ok(Self::Always),
+            // Other stores read that as no limit.
+            "0" => Err("\"0\" could mean at once or never: write \"0s\" or \"always\"".into()),
             // Other durations read that as minutes. Here it may well mean months, and history would go for good.
             _ if text.split(|letter: char| !letter.is_alphabetic()).any(|unit| unit == "M") => {
                 Err(format!("the M of {text:?} could mean months or minutes: write \"months\" or \"min\""))
@@ -79,6 +81,17 @@ pub struct Retention {
     pub of_type: Option<Keep>,
     /// In the nodes' tables, which override that.
     pub of_nodes: BTreeMap<NodeId, Keep>,
+    /// Present if a revision states these, and not a robot's own file.
+    pub revised: Option<KeepChanges>,
+}
+
+/// The tables in which the team's revisions have changed a type's `keep`. A robot's own `"always"` outlasts any other revision.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct KeepChanges {
+    /// The type's.
+    pub of_type: bool,
+    /// Those of nodes.
+    pub of_nodes: NodeSet,
 }
 
 impl Retention {

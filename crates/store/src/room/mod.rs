@@ -8,8 +8,10 @@
 //! - Only runs of values wait for room in the table.
 
 pub(super) mod absent;
+mod always;
 pub(super) mod claims;
 mod custody;
+pub(super) mod gate;
 mod history;
 mod intake;
 pub(super) mod left_out;
@@ -41,6 +43,7 @@ use super::{Store, table};
 #[derive(Default)]
 pub struct Room {
     transit: Option<Transit>,
+    settings: gate::Settings,
     obstacles: Obstacles,
     ages: retention::Ages,
     sweeps: BTreeMap<RunNo, Sweep>,
