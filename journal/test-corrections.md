@@ -975,3 +975,8 @@ The value must still arrive within the same 4 s. The test now also demands that 
 
 `test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
 The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.
+
+## What a killed backup has left
+
+`test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
+It now demands a refusal first, and the same as before once the directory has a draft's mark. The bug's script kills a real backup.

@@ -120,6 +120,8 @@ def test_mistakes_are_named_and_leave_nothing(alone: Node, tmp_path: Path) -> No
 def test_what_a_killed_backup_has_left_is_replaced(alone: Node, tmp_path: Path) -> None:
     back_up(alone, tmp_path / "backup")
     (tmp_path / "backup").rename(tmp_path / "backup.partial")
+    assert run("backup", tmp_path / "backup", "--node", alone.directory).returncode == 1
+    (tmp_path / "backup.partial/unfinished").touch()
     alone.client.write("finding", "later", b"")
     back_up(alone, tmp_path / "backup")
     assert exported(tmp_path / "backup") == ["later"] and not (tmp_path / "backup.partial").exists()

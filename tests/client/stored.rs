@@ -173,7 +173,7 @@ fn the_first_start_gives_a_directory_the_format_that_older_versions_refuse() {
     for version in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
         let (identity, disk) = unpack(&version);
         boot(&identity, &disk, 1, notices_copies(&version)).unwrap();
-        assert_eq!(Log::open(Arc::new(disk), None).unwrap().get(b"I").unwrap()[0], 6, "{version:?}");
+        assert_eq!(Log::open(Arc::new(disk), None).unwrap().get(b"I").unwrap()[0], 7, "{version:?}");
     }
 }
 

@@ -189,7 +189,10 @@ fn take_draft(path: &Path) -> Result<File> {
     let is_own =
         |it: &PathBuf| *it == mark || folders.contains(it) || SETTINGS.iter().any(|file| file(&draft) == *it);
     let is_draft = (left.is_empty() || left.contains(&mark)) && left.iter().all(is_own) && !path.is_symlink();
-    ensure!(is_draft, "it is in the way, and is no unfinished backup; move or remove it");
+    ensure!(
+        is_draft,
+        "it is in the way, and no backup has made it, or one has finished it; move or remove it"
+    );
     File::create(&mark)?;
     for it in left.into_iter().filter(|it| *it != mark) {
         if folders.contains(&it) { fs::remove_dir_all(it) } else { fs::remove_file(it) }?;
