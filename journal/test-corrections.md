@@ -962,6 +962,15 @@ The test now waits until the founder's status lists the newcomer, and then deman
 `ended-files-fill-budget` copied a running node's folder of files. Once in CI the node renamed a draft between the listing and the copy, and the set-up failed.
 The node is now frozen for the copy. The workload and the verdict are unchanged.
 
+## Fencing numbers after a reboot
+
+Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
+The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.
+
+## A delta that crosses a teammate's deletion
+
+`a_delta_that_beats_a_teammates_deletion_still_finds_its_base` demanded that no copy be needed, which took keeping deleted values for an absent origin. [That is removed](superseded.md) on purpose, so the bound on air is **eased** to one copy and one new base.
+The value must still arrive within the same 4 s. The test now also demands that each of the next three versions arrives within 2 s.
 ## A node that cannot write its revision
 
 `test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
@@ -971,3 +980,7 @@ The test that replaces it demands the same deliveries, but at once. It also dema
 
 The simulator, the runner and the audit allowed only `TooLarge` for a write above `max_bytes`. That answer [was wrong](bugs/waits/blank-disk-calls-new-recipient-invalid.md) where a lost revision may have raised the limit.
 They now allow `CatchingUp` too, but only where a limit is set, and on a node that has had a disk fault or a team that has revisions. So they are **eased in that case**.
+## What a killed backup has left
+
+`test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
+It now demands a refusal first, and the same as before once the directory has a draft's mark. The bug's script kills a real backup.

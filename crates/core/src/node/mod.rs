@@ -305,7 +305,10 @@ impl Node {
             match event {
                 StoreEvent::Damaged(no) => self.repair(now, no),
                 StoreEvent::ValuesLost => self.bar_older_values(),
-                StoreEvent::LostPast => self.bulk.level.fall_behind(&mut self.store),
+                StoreEvent::LostPast => {
+                    self.bulk.level.fall_behind(&mut self.store);
+                    self.claims.machine.find_behind();
+                }
                 StoreEvent::RoleChanged => {
                     let (bulk, cx) = self.bulk(now);
                     bulk.role_changed(&cx);
@@ -402,7 +405,6 @@ impl Node {
         self.tidy(now);
         if self.ticks.is_multiple_of(SLOW_TICKS) {
             self.ask_about_stalled_waits(now);
-            self.store.drop_deleted();
             self.store.trace_runs();
         }
         // Open subscriptions that lag are spared only until writes are about to be refused.

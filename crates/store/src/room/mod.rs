@@ -10,6 +10,7 @@
 pub(super) mod absent;
 mod always;
 pub(super) mod claims;
+mod custody;
 pub(super) mod gate;
 mod history;
 mod intake;
