@@ -4,7 +4,7 @@
 //! not end it. Nor does a revision that was made from another robot's file.
 
 use rille_log::Log;
-use rille_types::{Keep, Retention, TypeId};
+use rille_types::{Keep, NodeId, Retention, TypeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Store, table};
@@ -64,6 +64,12 @@ impl Store {
 
     pub(super) fn is_kept_always(&self, kind: TypeId) -> bool {
         is_marked(&self.log, self.type_numbers[kind.index()])
+    }
+
+    /// What `node` keeps of a type, as far as this one knows.
+    pub(super) fn keep_of(&self, kind: TypeId, node: NodeId) -> Option<Keep> {
+        let remembered = (node == self.me && self.is_kept_always(kind)).then_some(Keep::Always);
+        remembered.or(self.schema[kind].retention.of(node))
     }
 
     /// The types that are kept always although the settings do not say so.

@@ -22,7 +22,7 @@ impl Store {
 
     /// Whether `node` keeps a run for those, by this node's settings.
     fn waits_for_observers(&self, no: RunNo, node: NodeId) -> bool {
-        match self.schema[self[no].name.kind].retention.of(node) {
+        match self.keep_of(self[no].name.kind, node) {
             Some(Keep::WhileRoom) => false,
             Some(Keep::Delivered | Keep::Always) => true,
             Some(Keep::For(_)) | None => {
@@ -112,7 +112,7 @@ impl Store {
     /// How much of a run no observer needs from this node: it has that, or a custodian has said that it keeps it.
     pub(super) fn observed_end(&self, no: RunNo) -> u64 {
         let observed = self.acked_by(no, self.awaited_observers(no));
-        let keep = self.schema[self[no].name.kind].retention.of(self.me);
+        let keep = self.keep_of(self[no].name.kind, self.me);
         if observed == u64::MAX || matches!(keep, Some(Keep::Delivered | Keep::Always)) {
             return observed;
         }
