@@ -47,11 +47,11 @@ need(lambda: claim("site-7" if SWAPPED or "--held" in sys.argv else "site-1").ge
 rover.stop()
 subprocess.run(["cp", "-a", rover.dir, image := folder() / "rover"], check=True)
 boot(1)
-need(lambda: claim("site-7").get("fence"), 0, "the original has no grant")
+original = need(lambda: claim("site-7").get("fence"), 0, "the original has no grant")
 rover.kill()
 if not SWAPPED:
     rover.dir.rename(folder() / "original")
     image.rename(rover.dir)
 boot(2)
 second = claim("site-7")
-verdict(second.get("fence") == (2 if SWAPPED else None), f"the second boot is answered {second}")
+verdict(second.get("fence") == (original + 1 if SWAPPED else None), f"the second boot is answered {second}")
