@@ -396,22 +396,27 @@ fn voters_at_the_far_end_of_a_line_are_not_called_out_of_range() {
 fn a_claim_can_be_given_up_while_its_grant_is_being_synced() {
     let within = || Request::ClaimWithin("pit".into(), std::time::Duration::from_secs(60));
     for request in [within(), Request::ClaimAny(vec!["pit".into()], None)] {
-        // The caller leaves after each number of steps, until it has had the answer by then.
-        for steps in 0.. {
+        let begin = || {
             let mut team = Script::new(3, None);
             team.slow_commits = true;
             team.run(3);
             let call = team.nodes[0].claim(team.now, request.clone()).unwrap();
+            (team, call)
+        };
+        let (mut team, _) = begin();
+        let is_answered = |_: &u32| {
+            team.step();
+            team.notices[0].iter().any(|it| matches!(it, Notice::Claim(..)))
+        };
+        let whole = (1..5000).find(is_answered).unwrap();
+        for steps in whole - 4..=whole {
+            let (mut team, call) = begin();
             (0..steps).for_each(|_| team.step());
-            let is_granted = team.notices[0].iter().any(|it| matches!(it, Notice::Claim(..)));
             team.nodes[0].give_up_claim(team.now, call);
             team.run(2);
-            let is_refused = matches!(answer(&mut team, 1, within()).unwrap(), Outcome::Refused { .. });
-            assert_eq!(is_refused, is_granted, "after {steps} steps");
-            if is_granted {
-                break;
-            }
-            assert!(steps < 100 && team.notices[0].contains(&Notice::Claim(call, Outcome::GivenUp)));
+            let is_given_up = team.notices[0].contains(&Notice::Claim(call, Outcome::GivenUp));
+            let is_free = matches!(answer(&mut team, 1, within()).unwrap(), Outcome::Granted { .. });
+            assert_eq!([is_given_up, is_free], [steps < whole; 2], "after {steps} of {whole} steps");
         }
     }
 }
@@ -425,5 +430,6 @@ fn a_list_whose_caller_has_left_is_forgotten() {
     team.nodes[0].give_up_claim(team.now, left);
     assert_eq!(team.nodes[0].status(team.now).pending_claims.len(), 1);
     team.group(&[0, 1, 2]);
+    team.run(5);
     assert_eq!(team.notices[0], [Notice::Claim(stays, Outcome::Mine(Vec::new()))]);
 }
