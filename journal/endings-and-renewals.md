@@ -52,7 +52,7 @@ So a renewed value says how far it was raised, in a new variant that other value
 The first row of that table was wrong: a robot does not know its disk again, only its serial number, and cards of one counterfeit batch share that. So now every boot of a kernel takes over and renews. Hardware only decides whether a disk that is behind waits for the operator.
 
 The grants are listed after the takeover and no longer at the start, which also covers an image from before the claim. A copy is told of a grant only by a majority, and the takeover's listeners meet that.
-So the list needs no margin for open rounds, and need not be saved: the duty and the boots that have known of it are enough.
+So the list need not be saved: the duty and the boots that have known of it are enough.
 
 The random clones found one mistake on the way. A claim whose intent was accepted went on after a second takeover, and announced a renewed number under the intent's ballot. Listing a task now starts its job over. Each of the four plays of clones then held in 30,000 seeds.
 

@@ -102,7 +102,10 @@ impl Claims {
             let value = register.accepted_value();
             let may_be_mine = register.open_ballot().is_some() || value.grant_of(self.config.me).is_some();
             if may_be_mine && !shared.is_renewed(register) {
-                shared.fences.insert(task.clone(), value.fence.max(shared.of(task)));
+                // A round that has yet to propose may raise it.
+                let fence =
+                    value.fence.saturating_add((register.promised > register.accepted_ballot()).into());
+                shared.fences.insert(task.clone(), fence.max(shared.of(task)));
                 match self.calls.jobs.get_mut(task).and_then(|jobs| jobs.front_mut()) {
                     // The ballot of an intent may carry no other number.
                     Some(job) => job.start_over(),
