@@ -19,6 +19,7 @@ mod receive;
 mod report;
 mod room_waits;
 mod schedule;
+mod settings;
 mod sightings;
 mod tidy;
 mod transmit;
@@ -51,6 +52,7 @@ use self::prompts::Prompts;
 use self::radio::RadioState;
 pub use self::receive::Sender;
 use self::room_waits::RoomWaits;
+pub use self::schedule::Legacy;
 use self::schedule::Outbox;
 use self::tidy::Tidying;
 use self::waits::Waits;
@@ -68,6 +70,8 @@ const REPORT_TICKS: u64 = 4;
 pub struct Config {
     /// Its team.
     pub team: Arc<Team>,
+    /// The number of the revision that gave the team its settings, or 0 for a team file.
+    pub revision: u32,
     /// The team's secrets.
     pub keys: TeamKeys,
     /// Its place in the team.
@@ -110,6 +114,7 @@ pub struct Node {
     urgent: Urgent,
     bulk: Bulk,
     claims: ClaimsHost,
+    settings: settings::OwnSettings,
     introductions: introductions::Introductions,
     bulletins: bulletins::BulletinFlood,
     admission: Admission,
@@ -171,7 +176,7 @@ impl Node {
 
     /// Builds the node from its log, and changes no file.
     fn load(config: Config, log: Log, now: Time) -> Result<Self, OpenError> {
-        let Config { team, keys, me, boot, clock, fingerprint } = config;
+        let Config { team, revision, keys, me, boot, clock, fingerprint } = config;
         let schema = Arc::new(Schema::new(team.clone()));
         let mut store = Store::open(log, schema.clone(), me, boot, (clock, now))?;
         cursors::drop_unwanted_disputes(&mut store);
@@ -185,6 +190,7 @@ impl Node {
         let mut node = Self {
             bulk: Bulk::new(&store, &links, &outlets),
             claims: ClaimsHost::new(&mut store, fingerprint, now),
+            settings: settings::OwnSettings::new(revision),
             introductions: Default::default(),
             bulletins: Default::default(),
             admission: Admission::new(&schema.types, now),
@@ -219,6 +225,7 @@ impl Node {
         }
         node.urgent.publish_survivors(now, &mut node.store);
         node.follow_roster();
+        node.follow_settings(now);
         node.apply(now, &runs, EntryBudget::UNLIMITED);
         node.runs_grew(now, &runs);
         node.store.finish_opening()?;
@@ -359,6 +366,7 @@ impl Node {
         if !unread.is_empty() {
             self.runs_grew(now, &unread);
         }
+        self.follow_settings(now);
         self.watch_claims(now);
         self.count_unsent_claims();
         self.sweep_commands(now);
@@ -397,7 +405,6 @@ impl Node {
         self.tidy(now);
         if self.ticks.is_multiple_of(SLOW_TICKS) {
             self.ask_about_stalled_waits(now);
-            self.store.drop_deleted();
             self.store.trace_runs();
         }
         // Open subscriptions that lag are spared only until writes are about to be refused.

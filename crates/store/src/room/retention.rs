@@ -1,8 +1,5 @@
 //! What a type's `keep` adds to pruning: history that must stay, and history that goes although there is room.
 //!
-//! An observer in a type's `to` is waited for by the type's *custodians*. While none of them is a voter or member, every keeper
-//! waits, unless it is told not to.
-//!
 //! An age is this disk's running time since it stored the record, so no jump of a clock prunes anything.
 //!
 //! Invariant: `keep` only narrows or hastens the pruning of history. It has no say in what is owed or unread.
@@ -10,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_log::{Log, RunNo};
-use rille_types::{Keep, NodeId, NodeSet, Time, TypeId};
+use rille_log::RunNo;
+use rille_types::{Time, TypeId};
 
 use crate::{Store, table};
 
@@ -20,9 +17,9 @@ const SLICES: u32 = 32;
 const SHORTEST_SLICE: Duration = Duration::from_secs(1);
 /// A power cut takes at most this much from the ages.
 const SAVING_GAP: Duration = Duration::from_secs(30);
+/// In any more time between two counts the node has not run, as in a suspend.
+const LONGEST_TICK: Duration = Duration::from_secs(2);
 
-/// Present with a type's number if this node kept it always at the last start that had the type.
-const ALWAYS: [u8; 2] = [table::RETENTION, 0];
 /// The running time. With a run's number: its marks.
 const AGES: [u8; 2] = [table::RETENTION, 1];
 
@@ -42,25 +39,9 @@ fn marks_key(no: RunNo) -> Vec<u8> {
     [&AGES[..], &no.to_be_bytes()].concat()
 }
 
-fn always_key(type_number: u16) -> Vec<u8> {
-    [ALWAYS, type_number.to_be_bytes()].concat()
-}
-
-/// For a type that the team file no longer has.
-pub(super) fn was_kept_always(log: &Log, type_number: u16) -> bool {
-    log.get(&always_key(type_number)).is_some()
-}
-
 impl Store {
     /// Follows the team file. Ages begin when a type gets a duration, and again on a damaged disk, which may number its runs anew.
     pub(crate) fn load_retention(&mut self, is_damaged: bool) {
-        for kind in self.schema.ids() {
-            let key = always_key(self.type_numbers[kind.index()]);
-            match self.keep(kind) {
-                Some(Keep::Always) => self.log.put(&key, &[]),
-                _ => self.log.delete(&key),
-            }
-        }
         let running = table::load(&self.log, &AGES).unwrap_or_default();
         let entries = table::tagged_from(&self.log, table::RETENTION, &AGES[1..]);
         let noted = entries.filter_map(|(key, _)| Some(RunNo::from_be_bytes(key[1..].try_into().ok()?)));
@@ -75,18 +56,15 @@ impl Store {
         self.room.ages = Ages { running, saved: running, counted_at: None, marks };
     }
 
-    fn keep(&self, kind: TypeId) -> Option<Keep> {
-        self.schema[kind].retention.of(self.me)
-    }
-
     fn age_limit(&self, kind: TypeId) -> Option<Duration> {
-        self.schema[kind].retention.age(self.me)
+        self.schema[kind].retention.age(self.me).filter(|_| !self.is_kept_always(kind))
     }
 
     /// Lets history grow older, and notes what has been stored since the last call.
     pub fn count_ages(&mut self, now: Time) {
         let ages = &mut self.room.ages;
-        ages.running += ages.counted_at.replace(now).map_or(Duration::ZERO, |last| now - last);
+        ages.running +=
+            ages.counted_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(LONGEST_TICK));
         let limits = self.schema.ids().filter_map(|kind| Some((kind, self.age_limit(kind)?)));
         let runs = limits.flat_map(|(kind, limit)| self.runs_of(kind).map(move |(no, _)| (no, limit)));
         let (running, mut must_save) = (self.room.ages.running, false);
@@ -125,64 +103,7 @@ impl Store {
     pub(super) fn retained_from(&self, no: RunNo) -> u64 {
         match self.is_kept_always(self[no].name.kind) {
             true => 0,
-            false => self.acked_by(no, self.awaited_observers(no)).max(self.aged_end(no)),
+            false => self.observed_end(no).max(self.aged_end(no)),
         }
-    }
-
-    pub(super) fn is_kept_always(&self, kind: TypeId) -> bool {
-        self.keep(kind) == Some(Keep::Always)
-    }
-
-    /// The observers for which this node keeps a run.
-    pub(super) fn awaited_observers(&self, no: RunNo) -> NodeSet {
-        let (name, def) = (self[no].name, &self.schema[self[no].name.kind]);
-        let observers = def.to.unwrap_or(NodeSet::EMPTY) & self.roles().observers() & self.teammates();
-        let waits = || match self.keep(name.kind) {
-            Some(Keep::WhileRoom) => false,
-            Some(Keep::Delivered | Keep::Always) => true,
-            Some(Keep::For(_)) | None => {
-                (!self.is_guest() || name.origin == self.me)
-                    && (def.custodians() & self.keepers(no)).is_empty()
-            }
-        };
-        if !observers.is_empty() && self.keeps_history(name.kind) && waits() {
-            observers
-        } else {
-            NodeSet::EMPTY
-        }
-    }
-
-    /// The keepers that wait for this node, as an observer, and so may have what others have pruned of a run.
-    pub fn keeping_for_me(&self, no: RunNo) -> NodeSet {
-        self.keeping_for(no, NodeSet::of(self.me))
-    }
-
-    /// Whether an observer in reach will recall what it lacks of a run.
-    pub fn is_kept_for_observer(&self, no: RunNo) -> bool {
-        !self.keeping_for(no, self.targets(no) & self.roles().observers()).is_empty()
-    }
-
-    fn keeping_for(&self, no: RunNo, observers: NodeSet) -> NodeSet {
-        let (def, keepers) = (&self.schema[self[no].name.kind], self.keepers(no));
-        let is_named =
-            self.keeps_history(self[no].name.kind) && def.to.is_some_and(|to| !(to & observers).is_empty());
-        let waits = |node: &NodeId| match def.retention.of(*node) {
-            Some(Keep::WhileRoom) => false,
-            Some(Keep::Delivered | Keep::Always) => true,
-            Some(Keep::For(_)) | None => (def.custodians() & keepers).is_empty(),
-        };
-        keepers.iter().filter(|_| is_named).filter(waits).collect()
-    }
-
-    /// Those whose word this observer needs before it skips pruned bytes, once `signed` have said that they hold none.
-    ///
-    /// A keeper speaks for those out of reach that have its `keep`. Not so for a named custodian, which may be there in case another loses its disk.
-    pub fn awaited_before_skip(&self, no: RunNo, signed: NodeSet) -> NodeSet {
-        let (keeping, def) = (self.keeping_for_me(no), &self.schema[self[no].name.kind]);
-        let is_spoken_for = |node: &NodeId| {
-            !(def.retention.of_nodes.contains_key(node) && def.custodians().contains(*node))
-                && (keeping & signed).iter().any(|signer| def.retention.of(signer) == def.retention.of(*node))
-        };
-        keeping - self.out_of_reach().iter().filter(is_spoken_for).collect()
     }
 }

@@ -15,7 +15,7 @@ use crate::roles::{give_role, team_of};
 use crate::team::*;
 
 const AGE: Keep = Keep::For(Duration::from_secs(40));
-const AMPLE: Option<u64> = Some(256 << 20);
+pub const AMPLE: Option<u64> = Some(256 << 20);
 
 fn set_keep(team: &mut Script, node: usize, kind: TypeId, keep: Keep) {
     team.team.types[kind.index()].retention.of_nodes.insert(NodeId(node as u8), keep);
@@ -23,7 +23,7 @@ fn set_keep(team: &mut Script, node: usize, kind: TypeId, keep: Keep) {
 }
 
 /// The records on a node's disk.
-fn stored(team: &Script, node: usize, kind: TypeId) -> usize {
+pub fn stored(team: &Script, node: usize, kind: TypeId) -> usize {
     team.export(node, kind).into_iter().flatten().count()
 }
 
@@ -32,7 +32,7 @@ fn problems(team: &Script, node: usize) -> String {
 }
 
 /// The `all` type is addressed to everybody by name. The last node is an observer, which is away.
-fn with_absent_observer(roles: &[Role]) -> Script {
+pub fn with_absent_observer(roles: &[Role]) -> Script {
     let mut team = team_of(&[roles, &[Observer]].concat(), BUDGET);
     team.team.types[ALL.index()].to = Some(team.team.everyone());
     (0..=roles.len()).for_each(|node| team.restart(node));
@@ -54,7 +54,7 @@ fn with_custodian(roles: &[Role]) -> Script {
 }
 
 /// Brings the observer back. Returns the records and the gaps that its subscriber gets.
-fn pass(team: &mut Script, seconds: u64) -> (usize, usize) {
+pub fn pass(team: &mut Script, seconds: u64) -> (usize, usize) {
     let observer = team.nodes.len() - 1;
     let (subscription, _) = team.subscribe(observer, ALL, Start::Token(Default::default()));
     team.in_range[observer] = true;
@@ -308,4 +308,17 @@ fn a_custodians_records_cross_a_node_that_has_pruned_a_stream_with_two_runs() {
     team.prune(1);
     assert_eq!(stored(&team, 1, ALL), 0);
     assert_eq!(pass(&mut team, 40), (11, 0));
+}
+
+#[test]
+fn a_pause_adds_nothing_to_an_age() {
+    let mut team = Script::new(2, None);
+    set_keep(&mut team, 0, ALL, AGE);
+    team.write(0, ALL, "", b"sample");
+    team.run(15);
+    team.now += Duration::from_secs(60);
+    team.run(15);
+    assert_eq!(stored(&team, 0, ALL), 1);
+    team.run(15);
+    assert_eq!(stored(&team, 0, ALL), 0);
 }
