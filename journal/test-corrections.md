@@ -967,6 +967,7 @@ The node is now frozen for the copy. The workload and the verdict are unchanged.
 Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
 `shared-modem-address-hides-clone --swapped` reboots twice, and demanded the number 2. It now demands one more than before the swap.
 The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.
+It also objected to `CatchingUp` from `held` on a sound disk. That is now allowed from a restart amid a claim until a majority has answered about the task, so it is **eased in that case**. The list that it accepted there could be wrong.
 
 ## A delta that crosses a teammate's deletion
 

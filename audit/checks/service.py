@@ -136,6 +136,8 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             return {None, "DiskFull", _UNKNOWN}
         case "read" | "held" if history.may_be_behind(call["node"], answered(call)):
             return {None, "CatchingUp"}
+        case "held" if "error" in call["answer"] and _has_cut_off_claim(history, call):
+            return {"CatchingUp"}
         case "wait" | "acknowledge" if "error" not in call["answer"]:
             return {None}
         case "wait" if call.get("peer") in history.additions and _may_have_forgotten_peer(
@@ -161,6 +163,31 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
         case "task" | "revoke" if history.is_retired(call["node"], answered(call)):
             return {None, _UNKNOWN}
     return {None}
+
+
+def _has_cut_off_claim(history: History, call: Event) -> bool:
+    """Whether the node has restarted during a claim, and no majority has told it of that task since."""
+    node, until = call["node"], answered(call)
+    tasks, lists, boots = (
+        [each for each in history.all[what] if each["node"] == node and each["t"] < until]
+        for what in ("task", "mine", "boot")
+    )
+
+    def has(each: Event, field: str) -> bool:
+        return answered(each) < call["t"] and field in each["answer"]
+
+    def is_settled(claim: Event) -> bool:
+        later = [each for each in tasks if each["task"] == claim["task"] and each["t"] > claim["t"]]
+        outcomes = {each["answer"]["outcome"] for each in later if has(each, "outcome")}
+        is_listed = any(each["t"] > claim["t"] and has(each, "tasks") for each in lists)
+        return is_listed or bool(outcomes - {"GivenUp", "Saved", "Untried"})
+
+    return any(
+        (any(boot["t"] > claim["t"] for boot in boots) or history.may_have_reopened(node, claim["t"], until))
+        and not is_settled(claim)
+        for claim in tasks
+        if claim["request"] == "claim" and not has(claim, "outcome")
+    )
 
 
 def _may_have_forgotten_peer(history: History, call: Event, peer: str) -> bool:

@@ -679,6 +679,23 @@ def test_a_node_catches_up_only_for_a_cause(story: Story, cause: str) -> None:
     assert story.broken() == (set() if cause else {"refusal"})
 
 
+@pytest.mark.parametrize(
+    "case", ["cut off", "given up again", "answered", "no restart", "listed", "repeated"]
+)
+def test_held_is_catching_up_only_until_a_cut_off_claim_is_settled(story: Story, case: str) -> None:
+    answer = {"outcome": "GivenUp"} if case == "answered" else {"error": "OutcomeUnknown"}
+    story.call("a", "task", answer, request="claim", task="task", within=1)
+    if case != "no restart":
+        story.note("a", "boot")
+    if case == "listed":
+        story.call("a", "mine", {"tasks": {}})
+    elif case in ("repeated", "given up again"):
+        outcome = {"outcome": "Granted", "fence": 1} if case == "repeated" else {"outcome": "GivenUp"}
+        story.call("a", "task", outcome, request="claim", task="task", within=1)
+    story.call("a", "held", {"error": "CatchingUp"})
+    assert ("refusal" in story.broken()) == (case not in ("cut off", "given up again"))
+
+
 def test_a_node_that_knows_of_its_retirement_says_nothing_else(story: Story) -> None:
     story.call("b", "retire", {}, dead="a")
     story.call("a", "mine", {"error": "Retired"})

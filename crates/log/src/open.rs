@@ -46,6 +46,9 @@ impl Log {
         log.remove_leftovers(&files);
         spare::keep_files(&*disk, &files);
         checkpoint.mend(&*disk);
+        if disk.free_space()?.saturating_add(Reserve::open(&*disk).size()) < ROOM_FOR_SEAL {
+            checkpoint.drop_bloated_copy(&*disk, &log.table);
+        }
         log.seal_soon |= log.store.tail.name.number > 0 && checkpoint.needs_everything();
         // After damage, the proof that is there may be all that shows it.
         let end = log.last_commit_end(tail_exists).filter(|_| !log.opened_damaged);

@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::Range;
 
+use super::ROOM_FOR_SEAL;
 use super::reserve::{Reserve, is_lack_of_room};
 use super::rewrite::Rewrite;
 use crate::format::{
@@ -144,6 +145,14 @@ impl Checkpoint {
         };
         let installed = copied.and_then(|()| disk.rename(draft, other)).and_then(|()| disk.sync_names());
         self.needs_everything = installed.inspect_err(|_| drop(disk.remove(draft))).is_err();
+    }
+
+    /// For a disk on which no seal fits: removes one of two intact files, if that leaves room to rewrite both.
+    pub fn drop_bloated_copy(&mut self, disk: &dyn Disk, table: &Table) {
+        if !self.needs_everything && u64::from(self.end) > self.room_to_rewrite(table) + 2 * ROOM_FOR_SEAL {
+            self.needs_everything = true;
+            disk.remove(CHECKPOINTS[1]).and_then(|()| disk.sync_names()).ok();
+        }
     }
 
     /// Segments below this number are not needed for opening.
