@@ -115,18 +115,12 @@ fn checkpoints_that_find_no_room_lose_nothing() {
 #[test]
 fn a_disk_that_checkpoints_have_filled_gets_its_room_back_at_the_next_start() {
     let disk = SimDisk::new(0);
-    disk.set_capacity(Some(24 << 20));
     let mut log = open(&disk, None);
-    let change = |log: &mut Log, keys: std::ops::Range<u64>, byte| {
-        keys.for_each(|key| log.put(&key.to_be_bytes(), &[byte; 290]));
-        log.commit(0)
-    };
-    (0..50).for_each(|step| change(&mut log, step * 100..step * 100 + 100, 1).unwrap());
-    // Others leave no room for a rewrite, but enough for each append.
-    for step in 0..140 {
-        disk.set_capacity(Some(disk.used() + (500 << 10)));
-        log.refresh_room();
-        change(&mut log, step % 50 * 100..step % 50 * 100 + 100, 2).unwrap();
+    // The checkpoints then have far more than the table.
+    for size in [2000, 200] {
+        (0..5000u64).for_each(|key| log.put(&key.to_be_bytes(), &vec![1; size]));
+        log.commit(0).unwrap();
+        finish_upkeep(&mut log);
     }
     drop(log);
     disk.remove("reserve").unwrap();
@@ -134,11 +128,12 @@ fn a_disk_that_checkpoints_have_filled_gets_its_room_back_at_the_next_start() {
     disk.set_capacity(Some(disk.used()));
 
     let mut log = open(&disk, None);
-    change(&mut log, 0..100, 3).unwrap();
+    (0..2000u64).for_each(|key| log.put(&key.to_be_bytes(), &[2; 200]));
+    log.commit(0).unwrap();
     finish_upkeep(&mut log);
-    assert!(log.room() > 4 << 20, "{}", log.room());
+    assert!(log.room() > 12 << 20, "{}", log.room());
     disk.crash(0);
     let log = open(&disk, None);
-    assert_eq!(log.entries_from(&[]).filter(|(_, value)| value[0] >= 2).count(), 5000);
+    assert_eq!(log.entries_from(&[]).map(|(_, value)| u64::from(value[0])).sum::<u64>(), 7000);
     assert!(is_clean(&disk));
 }
