@@ -111,3 +111,29 @@ fn checkpoints_that_find_no_room_lose_nothing() {
         }
     }
 }
+
+#[test]
+fn a_disk_that_checkpoints_have_filled_gets_its_room_back_at_the_next_start() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, None);
+    // The checkpoints then have far more than the table.
+    for size in [2000, 200] {
+        (0..5000u64).for_each(|key| log.put(&key.to_be_bytes(), &vec![1; size]));
+        log.commit(0).unwrap();
+        finish_upkeep(&mut log);
+    }
+    drop(log);
+    disk.remove("reserve").unwrap();
+    disk.sync_names().unwrap();
+    disk.set_capacity(Some(disk.used()));
+
+    let mut log = open(&disk, None);
+    (0..2000u64).for_each(|key| log.put(&key.to_be_bytes(), &[2; 200]));
+    log.commit(0).unwrap();
+    finish_upkeep(&mut log);
+    assert!(log.room() > 12 << 20, "{}", log.room());
+    disk.crash(0);
+    let log = open(&disk, None);
+    assert_eq!(log.entries_from(&[]).map(|(_, value)| u64::from(value[0])).sum::<u64>(), 7000);
+    assert!(is_clean(&disk));
+}
