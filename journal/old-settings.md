@@ -21,7 +21,7 @@ That costs a second opening, only then. Reading the roster ahead of the store wo
 
 - **"A node that knows of the retirement knows of the revision before it."** A retirement is also heard after a gap in a teammate's messages, before the snapshot that has the roster. And in the other order the revision is simply later in the same run.
   So there is a weaker doubt, for a change that is partly heard, or claim messages that are known and unread. It holds only the runs whose last recipient has left. Anywhere else a second disk has the records, and a hole in an absent node's messages must not stop all pruning.
-- **"A disk fault counts until the claims have recovered."** A test in which every node gets a new disk then never pruned again, since a lost majority waits for an operator. The doubt now also ends once all other voters have answered.
+- **"A disk fault counts until the claims have recovered."** A test in which every node gets a new disk then never pruned again, since a lost majority waits for an operator. The doubt now also ends once all other voters have answered. At first that was all, so [a lone one](bugs/waits/lone-voter-trusts-old-settings.md) never doubted.
   A whole log of the last boot, as after `chown -R`, knows its roster and has no doubt.
 
 A full carrier still gives way during the doubt. It drops only what the writer or a recipient vouches for, and asks again if it turns out to be a recipient. Holding those bytes would refuse its own writes, and save nothing.

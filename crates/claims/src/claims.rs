@@ -320,12 +320,14 @@ impl Claims {
         self.successor().map_or(self.roster.revision.number, |next| next.revision.number)
     }
 
-    /// Whether it [may lack rosters](Self::may_lack_rosters) that this node has known. A whole log of its last boot lacks none,
-    /// and once all other voters have answered, nobody is left to bring any.
+    /// Whether it [may lack rosters](Self::may_lack_rosters) that this node has known. A whole log of its last boot lacks none.
     pub fn may_have_forgotten_rosters(&self) -> bool {
-        self.may_lack_rosters()
-            && self.past != Past::LostInLastBoot
-            && !self.peers.repliers().0.covers(self.teammates())
+        self.may_lack_rosters() && self.past != Past::LostInLastBoot
+    }
+
+    /// Whether all other voters have answered this boot, or `None` if there are none.
+    pub fn have_all_voters_answered(&self) -> Option<bool> {
+        (!self.teammates().is_empty()).then(|| self.peers.repliers().0.covers(self.teammates()))
     }
 
     /// The nodes that are waited for, under this roster or under a next one that has been chosen.

@@ -68,15 +68,21 @@ impl Node {
         was_waiting
     }
 
+    /// Whether nobody is left to bring lost changes. A relay never recovers, nor does a majority that has lost its disks.
+    fn has_heard_all(&self, now: Time) -> bool {
+        let has_been_told = || {
+            self.links.neighbours.iter().any(|it| self.links.session(it).since + TELLING_TIME <= now)
+                || self.store.teammates().is_empty()
+        };
+        let by_voters =
+            self.claims.machine.have_all_voters_answered().filter(|_| self.store.role() != Role::Relay);
+        by_voters.unwrap_or_else(has_been_told)
+            && self.store.runs_of(self.schema.claims).all(|(_, run)| run.prefix() >= run.end)
+    }
+
     /// Tells the store how sure this node is.
     pub(super) fn follow_settings(&mut self, now: Time) {
-        // A relay never recovers. It knows the team once it has all the claim messages that a neighbour has told of.
-        if self.store.role() == Role::Relay
-            && self.links.neighbours.iter().any(|it| self.links.session(it).since + TELLING_TIME <= now)
-            && self.store.runs_of(self.schema.claims).all(|(_, run)| run.prefix() >= run.end)
-        {
-            self.trust_settings();
-        }
+        self.settings.is_fault_settled |= self.may_have_lost_changes() && self.has_heard_all(now);
         let machine = &self.claims.machine;
         let settings = match () {
             () if self.settings_doubt().is_some() => Settings::Doubted,

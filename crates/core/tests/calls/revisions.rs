@@ -139,6 +139,20 @@ fn a_lost_disk_prunes_and_refuses_nothing_for_good_until_it_has_heard_of_the_tea
 }
 
 #[test]
+fn a_lone_voter_on_a_lost_disk_doubts_its_settings_until_it_has_met_a_teammate() {
+    for role in [Member, Observer] {
+        let mut team = team_of(&[Voter, role, role], None);
+        team.group(&[1, 2]);
+        team.replace_disk(0, SimDisk::new(9));
+        team.run(15);
+        assert!(team.nodes[0].settings_doubt().is_some(), "{role}");
+        team.group(&[0, 1, 2]);
+        team.run(15);
+        assert_eq!(team.nodes[0].settings_doubt(), None, "{role}");
+    }
+}
+
+#[test]
 fn history_that_is_kept_always_goes_only_when_that_very_setting_changes() {
     let (me, always, other) = (NodeSet::of(NodeId(0)), Some(Keep::Always), Some(Keep::WhileRoom));
     let revised = |of_type, of_nodes| Some(KeepChanges { of_type, of_nodes });
