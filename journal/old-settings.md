@@ -23,6 +23,7 @@ That costs a second opening, only then. Reading the roster ahead of the store wo
   So there is a weaker doubt, for a change that is partly heard, or claim messages that are known and unread. It holds only the runs whose last recipient has left. Anywhere else a second disk has the records, and a hole in an absent node's messages must not stop all pruning.
 - **"A disk fault counts until the claims have recovered."** A test in which every node gets a new disk then never pruned again, since a lost majority waits for an operator. The doubt now also ends once all other voters have answered. At first that was all, so [a lone one](bugs/waits/lone-voter-trusts-old-settings.md) never doubted.
   A whole log of the last boot, as after `chown -R`, knows its roster and has no doubt.
+- **"A file is not delivered during the doubt."** `send --wait` then hung on a wiped rover while one of three voters was off, which an older test forbids. The origin now lists it as delivered, and only keeps its copy.
 
 A full carrier still gives way during the doubt. It drops only what the writer or a recipient vouches for, and asks again if it turns out to be a recipient. Holding those bytes would refuse its own writes, and save nothing.
 

@@ -986,3 +986,8 @@ They now allow `CatchingUp` too, but only where a limit is set, and on a node th
 
 `test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
 It now demands a refusal first, and the same as before once the directory has a draft's mark. The bug's script kills a real backup.
+
+## A write of a type that is on its way
+
+`team-is-changed-out-of-reach` writes an added type on nodes that may lack it, and took only `Invalid` for that refusal. A node that knows of a newer revision says `CatchingUp`, as the manual has it, and now does so from when that is chosen.
+The script takes that too, for that type alone. All that is saved is judged as before.

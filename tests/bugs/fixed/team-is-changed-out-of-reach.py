@@ -69,7 +69,9 @@ async def put(client: rille.AsyncClient, node, name: str) -> rille.Receipt | Non
         receipt = await client.write(name, key, payload)
     except rille.OutcomeUnknown:
         return None
-    except (rille.OverRate, rille.Invalid):
+    except (rille.OverRate, rille.Invalid, rille.CatchingUp) as refusal:
+        if isinstance(refusal, rille.CatchingUp) and 'knows no type "sample"' not in str(refusal):
+            raise
         del writes[number]
         return None
     write["version"] = receipt.version

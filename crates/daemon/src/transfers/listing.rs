@@ -6,6 +6,7 @@ use rille_client::Transfer;
 use rille_client::proto::transfer::{Recipient, State};
 
 use super::notes::{FileId, Manifest, Source};
+use super::sender::is_delivered;
 use super::worker::Worker;
 
 impl Worker {
@@ -102,6 +103,10 @@ impl Worker {
                     if is_damaged || !recipients.is_empty() && !catalog.has_recipients(&manifest.kind) =>
                 {
                     State::Lost
+                }
+                // The copy stays, for a recipient that a revision may have added.
+                Some(_) if is_delivered(catalog, id, manifest) && catalog.doubts_settings() => {
+                    State::Delivered
                 }
                 Some(_) => State::Sending,
                 None if source == Some(Source::Cancelled) => State::Removed,

@@ -478,7 +478,7 @@ impl Sender {
     }
 }
 
-fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
+pub fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
     let is_unretired = |node: &&str| !catalog.retired.contains(*node);
     let is_done = |node: &str| catalog.progress(id, node).is_some_and(|it| it.stage.is_done());
     // Nobody is awaited if the recipients are observers, or have been retired.
