@@ -118,11 +118,21 @@ impl BootLink {
         place: RecordId,
         earlier: RecordId,
     ) -> bool {
-        let is_on_chain = |(no, _)| self.root.is_some() && self.may_share_chain(store, no);
+        let is_on_chain = |(no, end)| {
+            self.root.is_some() && self.may_share_chain(store, no) && self.may_follow(store, no, end)
+        };
         store.find(&place.into()).is_none()
             && !token.0.contains_key(&earlier.boot_key())
             && !self.stands_alone(token, place)
             && (self.follows(earlier.boot) || store.locate(earlier).is_some_and(is_on_chain))
+    }
+
+    /// Whether its boot, which this disk does not know, may follow the byte before `end`. A restored disk branches off its old chain.
+    fn may_follow(self, store: &Store, no: RunNo, end: u64) -> bool {
+        let is_behind_fault = store.rank_at(no, end.saturating_sub(1)) > 0;
+        // This disk knows all that it has written since its last fault.
+        let is_apart = self.follows_fault == Some(false) || store.is_since_last_fault(no, end);
+        !(store.is_of_this_boot(no, end) || is_behind_fault && is_apart)
     }
 
     /// Whether a run may be on its chain. One that starts with a gap is on none.

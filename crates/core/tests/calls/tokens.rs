@@ -457,3 +457,56 @@ fn a_restored_cursor_repeats_nothing_that_a_token_of_unknown_boots_has_passed() 
         assert_eq!(first_bytes(&team.drain(0, resumed)), [Some(b'n')]);
     }
 }
+
+/// The writer, node 0, and `reader` go back to backups. Two workers share a cursor on `reader`, before it learns of the lost boots.
+/// One acknowledges a record
+/// from after the restore, and then the other its token from before. Returns the records that the cursor then gives.
+fn after_a_late_acknowledgement(reader: usize, had_fault: bool, restarts: bool) -> Vec<Option<u8>> {
+    let mut team = Script::new(3, None);
+    team.write(0, ALL, "", b"first");
+    team.run(3);
+    if had_fault {
+        team.replace_disk(0, team.disks[0].copy_files());
+        team.write(0, ALL, "", b"second");
+        team.run(15);
+    }
+    let backups = [0, 1].map(|node| team.disks[node].snapshot());
+    for _ in 0..3 {
+        team.restart(0);
+        team.write(0, ALL, "", b"lost");
+        team.run(3);
+    }
+    let mut slow = Token::default();
+    resume(&mut team, 0, &mut slow, 1);
+    team.group(&[0, reader]);
+    (0..=reader).for_each(|node| team.replace_disk(node, backups[node].copy_files()));
+    team.write(0, ALL, "", b"new");
+    team.run(3);
+    if restarts {
+        team.restart(0);
+    }
+    let mut quick = Token::default();
+    assert_eq!(resume(&mut team, reader, &mut quick, 1).last(), Some(&Some(b'n')));
+    for token in [quick, slow] {
+        team.nodes[reader].set_cursor(team.now, "workers", Some(&token)).unwrap();
+    }
+    team.group(&[0, 1, 2]);
+    team.write(0, ALL, "", b"over");
+    team.run(20);
+    let (subscription, _) = team.subscribe(reader, ALL, Start::Cursor("workers".into()));
+    first_bytes(&team.drain(reader, subscription))
+}
+
+#[test]
+fn a_token_of_lost_boots_takes_no_later_branch_out_of_a_cursor() {
+    let cases = [(0, false), (0, true), (1, false)].into_iter();
+    for case @ ((reader, had_fault), restarts) in cases.flat_map(|it| [(it, false), (it, true)]) {
+        assert_eq!(after_a_late_acknowledgement(reader, had_fault, restarts), [Some(b'o')], "{case:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the cursor has gone back")]
+fn a_cursor_keeps_the_branch_of_a_teammates_second_restore() {
+    assert_eq!(after_a_late_acknowledgement(1, true, false), [Some(b'o')], "the cursor has gone back");
+}

@@ -55,11 +55,17 @@ impl Worker {
     }
 
     fn decide(&mut self, mut wait: RoomWait) {
-        let free = self.shared.with_boot(|boot, _| boot.node.free_space()).unwrap_or_default();
+        let need = wait.size().saturating_add(LEFT_FREE);
+        let free = loop {
+            let free = self.shared.with_boot(|boot, _| boot.node.free_space()).unwrap_or_default();
+            let is_short = self.uploads.is_full() || free.start < need;
+            if !is_short || !self.uploads.drop_idlest(&self.shelf) {
+                break free;
+            }
+        };
         if free.start > wait.best.0 {
             wait.best = (free.start, Instant::now());
         }
-        let need = wait.size().saturating_add(LEFT_FREE);
         if free.contains(&need) && wait.best.1.elapsed() < PATIENCE {
             self.room_waits.push(wait);
         } else {

@@ -13,6 +13,8 @@ use super::shelf::{Shelf, UNSYNCED_BYTES};
 
 /// How long an upload may pause before its room is freed. A client that then goes on starts again.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// The same while another needs its place or its room. A client gives a piece each second, and does not say when it gives up.
+const PATIENCE_IN_NEED: Duration = Duration::from_secs(3);
 /// The most uploads at once. Each keeps a file open, of the hundred that the log and the clients leave.
 const MOST: usize = 32;
 
@@ -51,6 +53,16 @@ impl Uploads {
         let file = shelf.make(id, size).inspect_err(|_| drop(shelf.remove_all(id)))?;
         self.0.insert(id, Upload { file, checksum: Sha256::new(), size, bytes: 0, touched: Instant::now() });
         Ok(())
+    }
+
+    /// Drops the one that has paused for longest, for the sake of another. Returns whether it has.
+    pub fn drop_idlest(&mut self, shelf: &Shelf) -> bool {
+        let idlest = self.0.iter().min_by_key(|(_, upload)| upload.touched);
+        let Some((&id, _)) = idlest.filter(|(_, upload)| upload.touched.elapsed() > PATIENCE_IN_NEED) else {
+            return false;
+        };
+        self.0.remove(&id);
+        shelf.remove_all(id).is_ok()
     }
 
     pub fn drop_abandoned(&mut self, shelf: &Shelf) -> Result<()> {

@@ -55,6 +55,16 @@ impl Store {
             && self.log.get(&self.type_key(table::FIRST_WRITER, kind)).is_none()
     }
 
+    /// Whether this disk has written the byte before `end`, and knows of no fault since.
+    pub fn is_since_last_fault(&self, no: RunNo, end: u64) -> bool {
+        let (kind, rank) =
+            (self[no].name.kind, |(no, end): (RunNo, u64)| self.rank_at(no, end.saturating_sub(1)));
+        !self.is_first_since_fault(kind)
+            && self
+                .own_tip(kind)
+                .is_some_and(|tip| self.precedes((no, end), tip) && rank((no, end)) == rank(tip))
+    }
+
     /// The other runs of an `all` stream.
     pub fn other_branches(&self, no: RunNo) -> impl Iterator<Item = RunNo> {
         let RunName { kind, origin, .. } = self[no].name;
