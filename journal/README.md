@@ -17,8 +17,11 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [long-missions](long-missions.md) | What grows in a year? | Its runs at rest were replaced by [boots](boots.md). |
 | [batches](batches.md) | How is a large batch whole or absent? | Early pieces go to the log under a mark. |
 | [history](history.md) | Which history is pruned first? | Large key types. The newest mission-critical records are spared. |
+| [superseded](superseded.md) | When does an old version go? | Once any teammate is past its successor, or room is short. |
 | [level-with](level-with.md) | What can a read say of unheard teammates? | When it was last level with each. |
 | [backup](backup.md) | How is a running node copied? | From outside, up to the commit that `synced` names. |
+| [sealed-length](sealed-length.md) | What does a seal do with the filler? | It pads over it, and never shortens the file. |
+| [withheld-room](withheld-room.md) | What if a removed segment frees nothing? | The node takes it back from its own readers, and otherwise stops pruning. |
 | [full-disks](full-disks.md) | How do full nodes drain? | They agree on one stretch of one run. |
 | [compression](compression.md), [grid-coder](grid-coder.md), [deltas](deltas.md), [pose-coding](pose-coding.md), [table-coder](table-coder.md), [small-messages](small-messages.md) | How are payloads made smaller? | A coder for grids, deltas on earlier versions, and deflate for the rest. |
 
@@ -39,6 +42,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [dating](dating.md) | How old is a record after a power cut? | The clock of a teammate that kept running bounds its age. |
 | [one-comparison](one-comparison.md) | How do neighbours find the values in which they differ? | One walk of a tree for each type. |
 | [acknowledgements](acknowledgements.md) | What does an acknowledgement prove? | It is a pair, and says from where the node holds records. |
+| [copies](copies.md) | Who counts as a copy of pruned bytes, or of values behind a hole? | Only a node that says that it holds them. |
 | [recalls](recalls.md) | What does a new disk get of pruned history? | All that a voter or member still holds, through the nodes that have pruned it. |
 | [drain](drain.md) | How long will a backlog take? | It is measured at the acknowledgements, for each origin and hop. |
 | [endings-and-renewals](endings-and-renewals.md) | How does a release outlast a restart, and what does an identical clone get? | It is saved with its grant. The clone gets a higher fencing number. |
@@ -87,8 +91,10 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 
 | entry | question | choice |
 | --- | --- | --- |
+| [claims-on-full-and-old-disks](claims-on-full-and-old-disks.md) | How does a full node end its tasks, and which missed boot voids an ending? | In batches, with no name saved twice. Only one that has confirmed a grant. |
 | [claims](claims.md) | How is a task granted once, with no leader? | Majority rounds, whose messages are records. |
 | [rosters](rosters.md) | How does the team change? | The next roster is chosen like a task's owner. |
+| [old-settings](old-settings.md) | What may a node decide by settings that may be old? | Nothing for good. One gate holds pruning, and the log remembers `"always"`. |
 | [revisions](revisions.md) | How do a running team's types and budgets change? | The roster has them, and each node reopens. |
 | [roles](roles.md) | Who votes, and who is waited for? | Roles in the roster. Relays and observers count only while they are in reach. |
 | [large-teams](large-teams.md) | How do 128 nodes fit, and how far does a pose go? | Distances are told as they change. A feed counts the hops that it has left. Slots, timers and limits follow the nodes that are near, and every third hop sends at once. |
@@ -130,6 +136,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [pipes](pipes.md) | How is a broadcast radio to use all its fast links? |
 | [hubs](hubs.md) | How do many writers share a radio without broadcast? |
 | [auto-start](auto-start.md) | What is sent while a radio's rate is unknown, or has just fallen? |
+| [paths](paths.md) | Which address and interface does a frame take? | The way back, and every other in turn until the teammate hears it. |
 | [addresses](addresses.md) | How do IPv6, host names and unlisted nodes work? |
 | [fast-links](fast-links.md) | What limits a cable, and a good link beside a slow one? |
 | [serial](serial.md) | How is a serial modem driven? |

@@ -3,11 +3,11 @@
 //! Invariants:
 //! - A withdrawal names the rounds of one call, and ends no grant that another has made.
 //! - Only a caller gives a claim up. A crash withdraws nothing, since the answer may have been a grant.
+//! - A claim can be given up until its answer is handed over, which is only once its grant is durable.
 //! - Nobody is told that the node has a grant which may yet be withdrawn.
 //! - The rules of [saved endings](crate::endings) hold for withdrawals too.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
 use std::time::Duration;
 
 use rille_types::{BootId, Time};
@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::Calls;
 use crate::job::{Goal, Job};
-use crate::saved::Key;
 #[cfg(test)]
 use crate::tests::Mistake;
 use crate::value::Value;
@@ -59,28 +58,14 @@ impl Withdrawal {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Withdrawals {
     pub open: BTreeMap<String, Withdrawal>,
-    unsaved: BTreeSet<String>,
+    /// The tasks on which a crash has cut such a claim off, and whose fresh value no job has seen since.
+    pub cut_off: BTreeSet<String>,
 }
 
 impl Withdrawals {
-    pub fn insert(&mut self, task: &str, withdrawal: Withdrawal) {
-        self.open.insert(task.into(), withdrawal);
-        self.unsaved.insert(task.into());
-    }
-
-    pub fn remove(&mut self, task: &str) {
-        self.unsaved.extend(self.open.remove_entry(task).map(|(task, _)| task));
-    }
-
     pub fn forget(&mut self, closed: &Closed) {
-        self.unsaved.extend(self.open.extract_if(.., |task, _| closed.covers(task)).map(|(task, _)| task));
-    }
-
-    pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
-        outputs.extend(take(&mut self.unsaved).into_iter().map(|task| match self.open.get(&task) {
-            Some(withdrawal) => Key::Withdrawal(task).save(withdrawal),
-            None => Key::Withdrawal(task).remove(),
-        }));
+        self.open.retain(|task, _| !closed.covers(task));
+        self.cut_off.retain(|task| !closed.covers(task));
     }
 }
 
@@ -92,13 +77,32 @@ pub struct Attempt {
     pub task: Option<String>,
     /// For a [choice](crate::choices): the tasks that it has yet to try, the last one first.
     pub untried: Option<Vec<String>>,
+    pub grant: Option<Grant>,
+}
+
+/// The fencing number of a grant that an attempt has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Grant {
+    Unsynced(u64),
+    Durable(u64),
 }
 
 impl Calls {
     pub fn begin_attempt(&mut self, now: Time, call: u64, within: Option<Duration>) -> &mut Attempt {
         let deadline = within.map_or(Time::NEVER, |within| now + within);
         self.deadlines.insert((deadline, call));
-        self.attempts.entry(call).or_insert(Attempt { deadline, task: None, untried: None })
+        self.attempts.entry(call).or_insert(Attempt { deadline, task: None, untried: None, grant: None })
+    }
+
+    /// Whether the answer to a call must wait for the host's [word](Claims::hand_over), which this asks for.
+    pub fn awaits_sync(&mut self, call: u64, fence: u64) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&call) else { return false };
+        if attempt.grant == Some(Grant::Durable(fence)) {
+            return false;
+        } else if attempt.grant.replace(Grant::Unsynced(fence)) != Some(Grant::Unsynced(fence)) {
+            self.answers.push(Output::Granting(call, fence));
+        }
+        true
     }
 
     /// Has an attempt claim `task`.
@@ -110,10 +114,26 @@ impl Calls {
 
 impl Claims {
     /// Answers a [`ClaimWithin`](crate::Request::ClaimWithin) or a [`ClaimAny`](crate::Request::ClaimAny) with
-    /// [`Outcome::GivenUp`], unless it has an answer.
+    /// [`Outcome::GivenUp`], unless it has an answer. A [`Mine`](crate::Request::Mine) just ends.
     pub fn give_up(&mut self, now: Time, call: u64) {
         self.wake(now);
         self.give_up_attempt(call);
+        self.calls.inventories.retain(|it| it.call != call);
+    }
+
+    /// Takes the host's word that an [`Output::Granting`] is durable. If that grant still stands, the next outputs have its answer,
+    /// which waits for no other.
+    pub fn hand_over(&mut self, now: Time, call: u64, fence: u64) {
+        let is_due = |attempt: &&mut Attempt| attempt.grant == Some(Grant::Unsynced(fence));
+        let Some(attempt) = self.calls.attempts.get_mut(&call).filter(is_due) else { return };
+        attempt.grant = Some(Grant::Durable(fence));
+        self.calls.stirred.extend(attempt.task.clone());
+        self.wake(now);
+        self.tick(now);
+        self.calls
+            .attempts
+            .entry(call)
+            .and_modify(|it| _ = it.grant.take_if(|it| *it == Grant::Durable(fence)));
     }
 
     pub(crate) fn give_up_overdue(&mut self) {
@@ -137,7 +157,8 @@ impl Claims {
             // It takes a new job, since the ballot of an intent may carry no other value.
             Some(withdrawal) => {
                 queue[place] = Job::new(Goal::Withdraw(withdrawal), None);
-                self.withdrawals.insert(&task, withdrawal);
+                self.withdrawals.open.insert(task.clone(), withdrawal);
+                self.sync_notes(&task);
             }
             // The node may have relied on this job to confirm an earlier grant.
             None if queue.len() == 1 => queue[place] = Job::new(Goal::Confirm, None),
@@ -153,9 +174,20 @@ impl Claims {
         if self.mistake == Some(Mistake::ListUnansweredGrants) {
             return false;
         }
-        let is_attempt = |job: &&Job| job.call.is_some_and(|call| self.calls.attempts.contains_key(&call));
-        let attempt = self.calls.jobs.get(task).and_then(|queue| queue.front()).filter(is_attempt);
-        let withdrawal = self.withdrawals.open.get(task).copied().or_else(|| attempt?.withdrawal());
+        let withdrawal = self.withdrawals.open.get(task).copied().or_else(|| self.attempted_rounds(task));
         withdrawal.is_some_and(|it| it.ends(value))
+    }
+
+    /// The rounds in which a claim that can still be given up may have made a grant.
+    pub(crate) fn attempted_rounds(&self, task: &str) -> Option<Withdrawal> {
+        let job = self.calls.jobs.get(task)?.front()?;
+        job.withdrawal().filter(|_| job.call.is_some_and(|call| self.calls.attempts.contains_key(&call)))
+    }
+
+    /// A job has seen the task's fresh value, so no earlier claim can change that any more.
+    pub(crate) fn settle_attempts(&mut self, task: &str) {
+        if self.withdrawals.open.remove(task).is_some() | self.withdrawals.cut_off.remove(task) {
+            self.rewrite_notes(task);
+        }
     }
 }
