@@ -8,6 +8,6 @@
 
 **Fix.** Each stream counts what it has taken from the connection and what it has kept, and resumes if they differ. An item leaves its queue, and moves the token, in the last step before the return, where Python 3.11 and later run no handler. The asyncio transport ends a connection whose reading was interrupted.
 
-**Cost.** One more function call for each `latest` value.
+**Cost.** With the look for a fork, a replay took 3.3 to 3.8 µs of processor time for each small `all` record, against 2.7 to 3.0 µs, in three runs on a loaded host. `latest` values took 7 to 8 µs before and after.
 
 **Test.** `test_interruptions.py` raises at every place where a handler can run, but for loops. It does not cover watches or asyncio.
