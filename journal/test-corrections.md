@@ -965,7 +965,9 @@ The node is now frozen for the copy. The workload and the verdict are unchanged.
 ## Fencing numbers after a reboot
 
 Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
+`shared-modem-address-hides-clone --swapped` reboots twice, and demanded the number 2. It now demands one more than before the swap.
 The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.
+It also objected to `CatchingUp` from `held` on a sound disk. That is now allowed from a restart amid a claim until a majority has answered about the task, so it is **eased in that case**. The list that it accepted there could be wrong.
 
 ## A delta that crosses a teammate's deletion
 
@@ -976,6 +978,10 @@ The value must still arrive within the same 4 s. The test now also demands that 
 `test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
 The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.
 
+## A write that is too large, on a node that may lack a revision
+
+The simulator, the runner and the audit allowed only `TooLarge` for a write above `max_bytes`. That answer [was wrong](bugs/waits/blank-disk-calls-new-recipient-invalid.md) where a lost revision may have raised the limit.
+They now allow `CatchingUp` too, but only where a limit is set, and on a node that has had a disk fault or a team that has revisions. So they are **eased in that case**.
 ## What a killed backup has left
 
 `test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
