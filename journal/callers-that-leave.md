@@ -26,3 +26,9 @@ So the answer is narrowed where it lies: before the commit, in it, or with the c
 If the withdrawn command is the first, the range begins behind it. Ending the range before it, as for the others, would cost a round trip after each ordinary reply, which ends a wait too.
 
 The simulator does not run the daemon, and has no callers that leave. The core's test gives up at each 2 ms of a handshake, and a test on processes covers the order.
+
+## What remains
+
+A pause can begin after the driver's last look and before the answer or the frame leaves. With claims in a tight loop, 2 of 160 pauses left a task held, in each of two runs, against 28 of 410 before.
+That they hit this window is an inference from its length. No earlier look can close it. A `CANCEL` after the answer proves that the client has not taken it, so the node could still withdraw the grant then.
+But the claims promise that nobody is told of a grant that may yet be withdrawn, and another call may have been told by then. That needs their model search, and was not tried. `claim-given-up-during-pause-stays-held` is expected to fail.

@@ -85,6 +85,9 @@ async fn open(client: &Client, args: &Args) -> Result<Subscription> {
 /// Hands events over, and moves the cursor past those that have been taken, however the command ends.
 async fn follow_cursor(client: &Client, cursor: &str, args: &Args) -> Result<()> {
     let (subscription, stdout) = (open(client, args).await?, Arc::new(Stdout::open()?));
+    if args.program.is_empty() {
+        stdout.end_cut_line()?;
+    }
     let mut acknowledged = subscription.token().clone();
     let taken = RefCell::new(acknowledged.clone());
     let mut acknowledge = async || {
@@ -156,6 +159,8 @@ async fn follow(
     passed: impl Fn(&Token),
 ) -> Result<Option<LastEvent>> {
     let (mut stop, mut left) = (pin!(stop), args.count.unwrap_or(u64::MAX));
+    let client = if args.no_follow { client.clone() } else { client.clone().with_patience(Duration::MAX) };
+    let mut handler = Handler::new(args.program.clone(), args.output.json, client, subscription.token());
     while left > 0 {
         let event = tokio::select! {
             biased;
@@ -168,10 +173,7 @@ async fn follow(
         left -= 1;
         // Lines go on another thread, because a reader that stalls must not keep signals from being heeded.
         let mut handover = if !args.program.is_empty() {
-            let client =
-                if args.no_follow { client.clone() } else { client.clone().with_patience(Duration::MAX) };
-            let handler = Handler { words: args.program.clone(), is_json: args.output.json, client };
-            tokio::spawn(handler.run(event, lines))
+            handler.start(event, lines)
         } else if let Some(stdout) = stdout.cloned() {
             spawn_blocking(move || Ok(stdout.hand_over(&lines)?))
         } else {
@@ -185,7 +187,7 @@ async fn follow(
         };
         tokio::select! {
             biased;
-            () = &mut stop => match timeout(LAST_EVENT_TIME, &mut handover).await {
+            () = async { (&mut stop).await; handler.stop() } => match timeout(LAST_EVENT_TIME, &mut handover).await {
                 Ok(Ok(Ok(()))) => left = 0,
                 // The same signal has ended the reader or the program.
                 Ok(_) => return Ok(None),

@@ -1,53 +1,83 @@
 //! The program that `sub` runs for each event.
+//!
+//! A prefix's deletion can come after later values. Those are then given again, so that the program may drop all under the prefix.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use rille_client::{Client, Deletion, Error, Event};
+use rille_client::{Client, Deletion, Event, Start, Token, proto};
+use tokio::task::JoinHandle;
 
 use super::program;
 
-/// The pause before a node that is catching up is asked again.
-const PAUSE: Duration = Duration::from_millis(200);
-
 pub struct Handler {
-    pub words: Vec<OsString>,
-    pub is_json: bool,
-    pub client: Client,
+    runner: Arc<Runner>,
+    /// For each type, the highest version that the program may have had, in this run or an earlier one.
+    highest: HashMap<String, u64>,
+}
+
+struct Runner {
+    words: Vec<OsString>,
+    is_json: bool,
+    client: Client,
+    is_stopping: AtomicBool,
 }
 
 impl Handler {
-    /// Returns once the event has been taken. `line` is how it would be printed.
-    pub async fn run(self, event: Event, line: Vec<u8>) -> Result<()> {
-        self.run_once(&event, &line).await?;
-        match event {
-            Event::Deletion(deletion) if deletion.is_prefix && !self.is_json => {
-                let is_early =
-                    |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::CatchingUp(_)));
-                loop {
-                    match self.repeat_survivors(&deletion).await {
-                        Err(error) if is_early(&error) => tokio::time::sleep(PAUSE).await,
-                        outcome => return outcome,
-                    }
-                }
-            }
-            _ => Ok(()),
-        }
+    /// `start` is where the subscription begins.
+    pub fn new(words: Vec<OsString>, is_json: bool, client: Client, start: &Token) -> Self {
+        let runner = Arc::new(Runner { words, is_json, client, is_stopping: false.into() });
+        let mut handler = Self { runner, highest: HashMap::new() };
+        proto::Token::from(start).marks.iter().for_each(|mark| handler.note(&mark.kind, mark.version));
+        handler
     }
 
-    /// A deletion can come after later values. So the program may drop all under the prefix, as it may for a key.
+    fn note(&mut self, kind: &str, version: u64) {
+        let highest = self.highest.entry(kind.to_owned()).or_default();
+        *highest = version.max(*highest);
+    }
+
+    /// The task ends once the event has been taken. `line` is how that would be printed.
+    pub fn start(&mut self, event: Event, line: Vec<u8>) -> JoinHandle<Result<()>> {
+        if let Event::Record(record) = &event {
+            self.note(&record.id.kind, record.version);
+        }
+        let is_late = |it: &Deletion| it.is_prefix && self.highest.get(&it.id.kind) >= Some(&it.version);
+        let repeats = !self.runner.is_json && matches!(&event, Event::Deletion(it) if is_late(it));
+        let runner = self.runner.clone();
+        tokio::spawn(async move {
+            runner.run(&event, &line).await?;
+            match event {
+                Event::Deletion(deletion) if repeats => runner.repeat_survivors(&deletion).await,
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// Has a task fail that would start the program once more.
+    pub fn stop(&self) {
+        self.runner.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Runner {
+    /// A scan would be refused while the node catches up.
     async fn repeat_survivors(&self, deletion: &Deletion) -> Result<()> {
-        let mut survivors = self.client.scan(&deletion.id.kind, &deletion.key);
-        while let Some(page) = survivors.next_page().await? {
-            for record in page.records.into_iter().filter(|it| !it.is_expired()) {
-                self.run_once(&Event::Record(record), &[]).await?;
+        let mut values = self.client.replay([&deletion.id.kind], Start::beginning()).await?;
+        while let Some(event) = values.next().await? {
+            ensure!(!self.is_stopping.load(Ordering::Relaxed), "it was stopped");
+            if matches!(&event, Event::Record(it) if it.key.starts_with(&deletion.key) && it.version >= deletion.version)
+            {
+                self.run(&event, &[]).await?;
             }
         }
         Ok(())
     }
 
-    async fn run_once(&self, event: &Event, line: &[u8]) -> Result<()> {
+    async fn run(&self, event: &Event, line: &[u8]) -> Result<()> {
         let (what, id, key, version, payload) = match event {
             Event::Record(it) => ("record", &it.id, &it.key[..], it.version, &it.payload[..]),
             Event::Deletion(it) if it.is_prefix => {

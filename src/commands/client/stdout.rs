@@ -34,14 +34,16 @@ impl Stdout {
             kind if kind.is_file() => Kind::File,
             _ => Kind::Device,
         };
-        let stdout = Self { file, kind };
-        if stdout.kind == Kind::File && stdout.ends_within_line().unwrap_or(false) {
-            stdout.write(b"\n")?;
-        }
-        Ok(stdout)
+        Ok(Self { file, kind })
     }
 
-    /// As after a kill or a power cut. It fails for a file that this user may not read.
+    /// Ends the line that a kill or a power cut may have left in a file.
+    pub fn end_cut_line(&self) -> io::Result<()> {
+        let is_cut = self.kind == Kind::File && self.ends_within_line().unwrap_or(false);
+        if is_cut { self.write(b"\n") } else { Ok(()) }
+    }
+
+    /// It fails for a file that this user may not read.
     fn ends_within_line(&self) -> io::Result<bool> {
         let (file, mut last) = (File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd()))?, [b'\n']);
         file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;

@@ -1,0 +1,42 @@
+"""A laptop has missed three alerts. A program subscribes on it from now, and must get them when they arrive (reference/api.md).
+
+Another program has brought a token from a node that had them, and has been given the next alert. --control: there is no other program.
+"""
+
+import time
+
+import rille
+
+from lab import CONTROL, need, verdict
+from record_lab import kind, team, texts
+
+radio, nodes = team(3, [kind("alert", "all", "time-sensitive", expiry="1h")])
+base, laptop, rover = nodes
+radio.groups(nodes)
+for node in nodes:
+    node.start()
+need(lambda: all(node.status().get("voting") for node in nodes), 60, "the nodes do not all vote")
+writer, reader = rille.Client(rover.dir), rille.Client(laptop.dir)
+assert writer.wait_received(writer.write("alert", "", b"first"), laptop.name, timeout=30)
+radio.groups([base, rover])
+for number in range(3):
+    assert writer.wait_received(writer.write("alert", "", b"missed-%d" % number), base.name, timeout=30)
+on_base = rille.Client(base.dir).subscribe("alert")
+assert len(texts(on_base)) == 4
+
+# The laptop hears the rover again, and cannot yet ask for what it has missed.
+radio.set([(base, rover)], one_way=[(rover, laptop)])
+moved = None if CONTROL else rille.Client(laptop.dir).subscribe("alert", token=on_base.token())
+time.sleep(0.5)
+writer.write("alert", "", b"fresh")
+assert CONTROL or texts(moved) == ["fresh"]
+from_now = reader.subscribe("alert", now=True)
+assert texts(reader.subscribe("alert")) == ["first"], "the laptop has the alerts already"
+
+radio.groups(nodes)
+assert writer.wait_received(writer.write("alert", "", b"last"), laptop.name, timeout=30)
+got, replay = texts(from_now, 4), texts(reader.subscribe("alert"))
+verdict(
+    got == replay[1:],
+    f"the laptop had ['first'] at the subscription, and has {replay} now; the subscription got {got}",
+)
