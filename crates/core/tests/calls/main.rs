@@ -47,6 +47,7 @@ mod refill;
 mod retirement;
 mod roles;
 mod sleeps;
+mod slow_clocks;
 mod starts;
 mod status;
 mod subscribers;

@@ -159,11 +159,13 @@ impl Store {
             self.fall_behind();
         }
         if let Some(tombstone) = deleter {
+            self.remove_older_own(key, new, again);
+            self.rescue(key, new);
             return self.give_way(key, new, tombstone, again);
         }
         let order = old.map(|old| (old, self.compare(content, old)));
         if order.is_none_or(|(_, order)| order.is_none_or(Ordering::is_gt)) {
-            self.set_current(kind, key, origin, Some((new, content.payload.checksum())));
+            self.set_current(kind, key, origin, Some((new, content.checksum())));
         }
         match order {
             Some((old, Some(Ordering::Greater))) => self.give_way(key, old, new, again),
@@ -210,7 +212,7 @@ impl Store {
     /// How a record ranks against a value of its key and origin. `None` if damage hides that.
     fn compare(&mut self, content: &Content, value: Current) -> Option<Ordering> {
         let order = Version::from(content.version).cmp(&value.version);
-        if order.is_ne() {
+        if order.is_ne() || prefix_of(&content.key).is_some() {
             return Some(order);
         } else if let Some(old) = self.fetch(value) {
             return Some(content.payload.cmp(&old.payload));
@@ -219,7 +221,7 @@ impl Store {
         let RunName { kind, origin, .. } = self[value.run].name;
         let mut entries = table::checked_values(&self.log, self.type_prefix(kind), &content.key);
         let (.., (_, checksum)) = entries.find(|(key, of, _)| (*key, *of) == (&content.key, origin))?;
-        (self.is_intact(value) && checksum == content.payload.checksum()).then_some(Ordering::Equal)
+        (self.is_intact(value) && checksum == content.checksum()).then_some(Ordering::Equal)
     }
 
     /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore or

@@ -16,7 +16,9 @@ pub mod digest;
 mod ended;
 pub(super) mod enter;
 pub(super) mod hold;
+mod lags;
 mod prefixes;
+mod rescue;
 pub(super) mod stale;
 mod steps;
 pub mod tombstone;
@@ -32,6 +34,7 @@ use self::contested::Contested;
 pub use self::current::Keyed;
 use self::damage::Damage;
 use self::digest::Digests;
+use self::lags::Lags;
 use self::prefixes::DeletedPrefixes;
 pub use self::steps::EntryBudget;
 
@@ -46,6 +49,7 @@ pub struct ValueTable {
     damage: Damage,
     refined: RefinedCopies,
     overtaken: u64,
+    pub lags: Lags,
 }
 
 impl ValueTable {
@@ -58,6 +62,7 @@ impl ValueTable {
             damage: Damage::default(),
             refined: RefinedCopies::default(),
             overtaken: 0,
+            lags: Lags::default(),
         }
     }
 

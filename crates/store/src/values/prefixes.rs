@@ -167,6 +167,7 @@ impl Store {
         if self.current(kind, key, origin) != Some(entry) {
             return;
         } else if let Some(deleter) = self.prefix_deleter(kind, (key, entry)) {
+            self.rescue(key, entry);
             self.set_current(kind, key, origin, None);
             if self.entries_of_key(kind, plain_key(key)).next().is_none() {
                 self.values.digests.forget_key(plain_key(key));
@@ -190,7 +191,7 @@ impl Store {
         again: &mut Vec<Content>,
     ) -> bool {
         let kind = self[no].name.kind;
-        if self[no].name.origin != self.me && self.has_held_writes(kind) {
+        if self[no].name.origin != self.me && (self.has_held_writes(kind) || self.is_unfit_to_rescue(kind)) {
             return true;
         }
         again.extend(self.sweep(kind, budget));
@@ -200,7 +201,7 @@ impl Store {
 
     /// Whether the table has a neighbour's deletion of a prefix, or one that removes it.
     pub fn has_prefix_deletion(&self, kind: TypeId, prefix: &str, origin: NodeId, version: Version) -> bool {
-        let theirs = Rank { version, origin, is_tombstone: true };
+        let theirs = Rank { version, origin, is_tombstone: true, is_prefix: true };
         let mut ours = self.prefixes(kind).over(prefix).map(|(key, it)| self.rank_of(key, it));
         ours.any(|it| (it.version, it.origin) == (version, origin) || it.removes(theirs))
     }

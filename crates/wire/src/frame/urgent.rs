@@ -48,6 +48,8 @@ pub struct Greeting {
     pub retired: NodeSet,
     /// The name of the sender's last hold after a lost past, and one that the node has asked about and that has ended. Each is 0 if there is none.
     pub holds: [u32; 2],
+    /// The sender's wall clock, or 0 if it has yet to read that. It is rounded down on the wire.
+    pub wall_ms: u64,
 }
 
 impl Greeting {
@@ -55,6 +57,8 @@ impl Greeting {
     const HAS_RETIRED: u64 = 4;
     /// Set there if it names a hold.
     const HAS_HOLDS: u64 = 8;
+    /// The unit of the wall clock, in which today's date takes five bytes.
+    const WALL_TICK_MS: u64 = 64;
 
     /// What it says of the sender, which a frame gives once, and what it says of the node.
     fn words(&self) -> [u64; 2] {
@@ -68,23 +72,24 @@ impl Greeting {
         [sender, self.top << 1 | u64::from(self.has_met)]
     }
 
-    fn from_words([sender, node]: [u64; 2], retired: NodeSet, holds: [u32; 2]) -> Self {
+    fn from_words([sender, node]: [u64; 2], retired: NodeSet, holds: [u32; 2], wall_ms: u64) -> Self {
         let (epoch, is_new, is_behind) = (sender >> 4, sender & 2 != 0, sender & 1 != 0);
-        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired, holds }
+        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired, holds, wall_ms }
     }
 }
 
 impl Echo {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let (digests, [sender, past]) = ([self.roster_digest, self.types_digest], self.greeting.words());
-        let has_digests = said.digests.replace((digests, sender)) != Some((digests, sender));
+        let words = [sender, self.greeting.wall_ms / Greeting::WALL_TICK_MS];
+        let has_digests = said.digests.replace((digests, words)) != Some((digests, words));
         out.extend([ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, past > 0]), self.node.0]);
         out.extend(self.boot.0);
         out.put_varint(self.stamp.0 / TICK_MICROS);
         out.put_varint(self.held_micros / TICK_MICROS);
         if has_digests {
             out.extend(digests.map(u32::to_le_bytes).as_flattened());
-            out.put_varint(sender);
+            words.into_iter().for_each(|word| out.put_varint(word));
         }
         if past > 0 {
             out.put_varint(past);
@@ -105,15 +110,16 @@ impl Echo {
         let (node, boot) = (take_node(input)?, input.boot()?);
         let (stamp, held_micros) = (Time(take_micros(input)?), take_micros(input)?);
         if has_digests {
-            said.digests = Some(([input.u32()?, input.u32()?], input.varint()?));
+            said.digests = Some(([input.u32()?, input.u32()?], [input.varint()?, input.varint()?]));
         }
-        let ([roster_digest, types_digest], sender) = said.digests?;
+        let ([roster_digest, types_digest], [sender, wall]) = said.digests?;
+        let wall_ms = Some(wall).filter(|wall| wall >> 48 == 0)? * Greeting::WALL_TICK_MS;
         let past = if has_past { input.varint_of(u64::BITS)? } else { 0 };
         let has_retired = past > 0 && sender & Greeting::HAS_RETIRED != 0;
         let retired = if has_retired { take_nodes(input)? } else { NodeSet::EMPTY };
         let mut hold =
             || if sender & Greeting::HAS_HOLDS == 0 { Some(0) } else { input.varint()?.try_into().ok() };
-        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?]);
+        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?], wall_ms);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }

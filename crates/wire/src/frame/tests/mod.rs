@@ -88,7 +88,7 @@ fn an_item_that_does_not_fit_leaves_the_next_to_give_the_digests() {
             ask_types,
             roster_digest: 1,
             types_digest: 2,
-            greeting: Greeting { top, epoch: 2, has_met: top > 0, ..Greeting::default() },
+            greeting: Greeting { top, epoch: 2, has_met: top > 0, wall_ms: 1 << 40, ..Greeting::default() },
         })
     };
     let preamble = Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::EMPTY };

@@ -1,0 +1,158 @@
+//! How far this node's wall clock was behind each teammate's when it wrote, for [rescues](super::rescue).
+//!
+//! Neighbours tell their clocks in each echo, and so before any record. A *stretch* is the part of a boot between two forward steps
+//! of the clock. One in which a teammate was not met is taken to have lagged as the next in which it was.
+//!
+//! Invariant: a lag errs on the high side, and never changes a write's version by itself.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rille_log::Log;
+use rille_types::{BootId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::table;
+
+/// Clocks that differ by no more than this agree, and a clock that gains no more has not been set.
+const TOLERANCE_MS: u64 = 1000;
+/// A reading is about this much too low by the time that it arrives. A lag that rises by less is not saved again.
+const DELAY_MS: u64 = 250;
+/// So many are kept, which is four days of a robot that sleeps every 90 minutes.
+const MOST_STRETCHES: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Stretch {
+    boot: BootId,
+    /// That of the disk. What it knew before a fault says nothing of the writes that it has lost.
+    incarnation: u64,
+    /// The wall clock at its start, and by how much that may just have been set forward.
+    from_ms: u64,
+    step_ms: u64,
+    /// For each teammate that was met, the most by which its clock was ahead.
+    lags_ms: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Default)]
+pub struct Lags {
+    /// Each with its number, the present one last.
+    stretches: VecDeque<(u32, Stretch)>,
+    /// What the wall clock read at the node's time zero, by the last commit.
+    zero_ms: Option<i64>,
+    /// The same for the clocks that teammates have told since.
+    told: BTreeMap<NodeId, i64>,
+    has_any: bool,
+}
+
+fn zero_of(now: Time, wall_ms: u64) -> i64 {
+    wall_ms as i64 - (now.0 / 1000) as i64
+}
+
+fn key(number: u32) -> Vec<u8> {
+    table::key(table::STRETCH, &number.to_be_bytes())
+}
+
+impl Lags {
+    pub(super) fn load(log: &Log) -> Self {
+        let numbered = |(key, stretch): (&[u8], _)| Some((u32::from_be_bytes(key.try_into().ok()?), stretch));
+        let stretches = table::load_tagged(log, table::STRETCH).filter_map(numbered).collect();
+        let mut lags = Self { stretches, ..Self::default() };
+        lags.review();
+        lags
+    }
+
+    /// This node's wall clock, or 0 before its first commit.
+    pub fn wall_ms(&self, now: Time) -> u64 {
+        self.zero_ms.map_or(0, |zero| (now.0 / 1000).saturating_add_signed(zero))
+    }
+
+    /// Notes what a teammate's wall clock read when a frame left.
+    pub fn hear(&mut self, arrived: Time, node: NodeId, wall_ms: u64) {
+        let zero = zero_of(arrived, wall_ms);
+        if wall_ms > 0 {
+            self.told.entry(node).and_modify(|told| *told = zero.max(*told)).or_insert(zero);
+        }
+    }
+
+    /// Compares the clocks, for a commit of `boot` that begins `now`.
+    pub(crate) fn save(
+        &mut self,
+        log: &mut Log,
+        (boot, incarnation): (BootId, u64),
+        now: Time,
+        wall_ms: u64,
+    ) {
+        let zero = zero_of(now, wall_ms);
+        let step = match self.zero_ms.replace(zero) {
+            Some(before) => Some(beyond_tolerance(zero - before)).filter(|step| *step > 0),
+            None => Some(self.step_at_start(wall_ms)),
+        };
+        let is_new =
+            step.is_some() || self.stretches.back().is_none_or(|(_, it)| it.incarnation != incarnation);
+        if is_new {
+            let (step_ms, lags_ms) = (step.unwrap_or(0), BTreeMap::new());
+            let number = self.stretches.back().map_or(0, |(number, _)| number.wrapping_add(1));
+            self.stretches
+                .push_back((number, Stretch { boot, incarnation, from_ms: wall_ms, step_ms, lags_ms }));
+            let surplus = self.stretches.len().saturating_sub(MOST_STRETCHES);
+            self.stretches.drain(..surplus).for_each(|(number, _)| log.delete(&key(number)));
+        }
+        let ((number, stretch), mut has_changed) = (self.stretches.back_mut().expect("there is one"), is_new);
+        for (node, told) in std::mem::take(&mut self.told) {
+            let lag = beyond_tolerance(told - zero);
+            if stretch.lags_ms.get(&node).is_none_or(|known| lag > known + DELAY_MS) {
+                stretch.lags_ms.insert(node, lag);
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            table::save(log, &key(*number), stretch);
+            self.review();
+        }
+    }
+
+    /// Time passes between two boots. That counts as a step only if the last one's clock had gone back, as to 1970, and this one's has not.
+    fn step_at_start(&self, wall_ms: u64) -> u64 {
+        let starts = self.stretches.iter().map(|(_, stretch)| stretch.from_ms);
+        let (last, latest) = (starts.clone().next_back().unwrap_or(0), starts.max().unwrap_or(0));
+        if (last + TOLERANCE_MS..=wall_ms).contains(&latest) { wall_ms - last } else { 0 }
+    }
+
+    fn review(&mut self) {
+        let is_slow = |it: &Stretch| it.step_ms > 0 || it.lags_ms.values().any(|lag| *lag > 0);
+        self.has_any = self.stretches.iter().any(|(_, stretch)| is_slow(stretch));
+    }
+
+    /// Whether the clock has been seen to be slow at all.
+    pub(super) fn has_any(&self) -> bool {
+        self.has_any
+    }
+
+    /// The latest that the clock of `node` can have read when `boot` made a write with the time `wall_ms`, if that is later.
+    /// For a node that has not been met since, the fastest of the others stands in.
+    pub(super) fn corrected(
+        &self,
+        (boot, incarnation): (BootId, u64),
+        wall_ms: u64,
+        node: NodeId,
+    ) -> Option<u64> {
+        let stretches = || self.stretches.iter().map(|(_, it)| it).filter(|it| it.incarnation == incarnation);
+        // A write has its time a moment before the commit that notices a step.
+        let has_followed = |it: &&Stretch| it.boot == boot && it.from_ms <= wall_ms + TOLERANCE_MS;
+        let first = stretches().position(|it| it.boot == boot)?;
+        let first = first + stretches().skip(first + 1).take_while(has_followed).count();
+        let (mut steps, mut most) = (0, 0);
+        for (index, stretch) in stretches().skip(first).enumerate() {
+            steps += if index > 0 { stretch.step_ms } else { 0 };
+            if let Some(lag) = stretch.lags_ms.get(&node) {
+                most = steps + lag;
+                break;
+            }
+            most = most.max(steps + stretch.lags_ms.values().max().unwrap_or(&0));
+        }
+        (most > 0).then(|| wall_ms + most + 2 * DELAY_MS)
+    }
+}
+
+fn beyond_tolerance(ms: i64) -> u64 {
+    u64::try_from(ms).ok().filter(|ms| *ms > TOLERANCE_MS).unwrap_or(0)
+}
