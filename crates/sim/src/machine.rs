@@ -59,6 +59,8 @@ pub struct Machine {
     pub team: Arc<Team>,
     /// The revision that it runs that team under.
     pub revision: u32,
+    /// The scenario's team, whose `to` holds from the first revision on.
+    revised_team: Arc<Team>,
     /// The scenario's nodes, by which the operator knows that a roster lacks none.
     machines: usize,
     first_key: TeamKey,
@@ -95,6 +97,7 @@ impl Machine {
             me,
             team: scenario.first_team(me),
             revision: 0,
+            revised_team: scenario.team.clone(),
             machines: scenario.nodes.len(),
             first_key: scenario.key(),
             keys: scenario.key().into(),
@@ -335,7 +338,8 @@ impl Machine {
     fn open(&mut self, now: Time) {
         let boot = BootId::from_u64(self.rng.random());
         let config = Config {
-            team: Arc::new(crate::operator::revised(&self.team, self.revision)),
+            team: Arc::new(crate::operator::revised(&self.team, self.revision, &self.revised_team)),
+            revision: self.revision,
             keys: self.keys.clone(),
             me: self.me,
             boot,
@@ -419,7 +423,8 @@ impl Machine {
             Ok(Archived::Record { record, .. }) => Some(recorder::record(record)),
             _ => None,
         };
-        match Archive::open(self.team.clone(), self.me, self.storage.copy(), &kinds) {
+        let disk = self.storage.copy();
+        match Archive::open(self.team.clone(), self.me, move || Ok(disk.clone()), &kinds) {
             Ok(archive) => {
                 self.recorder.observe(now, Observation::Logged(self.me, archive.filter_map(record).collect()))
             }
@@ -593,7 +598,16 @@ impl Machine {
         match trouble {
             Trouble::Crash => self.crash_at_next_commit = true,
             Trouble::Restart => self.stop(now),
-            Trouble::CaughtUp => self.recorder.observe(now, Observation::CaughtUp(self.me)),
+            Trouble::CaughtUp => {
+                self.recorder.observe(now, Observation::CaughtUp(self.me));
+                let local = self.clock.monotonic(now);
+                let node = self.process.as_mut().map(|process| &mut process.node);
+                if let Some(evidence) =
+                    node.and_then(|node| crate::comparison::out_of_step(node, &self.team, local))
+                {
+                    self.recorder.fail(now, self.me, evidence);
+                }
+            }
             Trouble::ClockStep(by_ms) => self.clock.step_wall(now, by_ms),
             Trouble::SlowSync(sync) => self.storage.slow_down(sync),
             Trouble::FailedSync => self.storage.fail_next_sync(),
@@ -642,6 +656,7 @@ impl Machine {
             | Trouble::Join
             | Trouble::Revoke
             | Trouble::Revise
+            | Trouble::Replace(_)
             | Trouble::DiskFaults(_)
             | Trouble::Role(_) => {}
             Trouble::Client(quirk) => {

@@ -27,6 +27,8 @@ pub enum Section {
     Recalls = b'(',
     /// `node/commands`.
     Commands = b'%',
+    /// `node/sightings`.
+    Sources = b'8',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
     /// `urgent/floors`.
@@ -111,6 +113,17 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Vec<(Range<u64>, u64, rille_log::FramePlace)>, Unreadable> {
         self.log.commit_times(no, range)
+    }
+
+    /// Has a store that is only read go on in a newer snapshot, if a read [needs that](rille_log::Log::is_overtaken). Returns whether one did.
+    pub fn follow_node(
+        &mut self,
+        newer: impl FnOnce() -> std::io::Result<std::sync::Arc<dyn rille_log::Disk>>,
+    ) -> Result<bool, rille_log::OpenError> {
+        if !self.log.is_overtaken() {
+            return Ok(false);
+        }
+        self.log.read_from(newer()?).map(|()| true)
     }
 
     /// The bytes that the log takes on the disk.

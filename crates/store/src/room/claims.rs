@@ -29,11 +29,16 @@ pub fn count_room_of_tasks(log: &Log) -> u64 {
 impl Store {
     /// What to tell teammates, who were last told `said`. A disk's figure has a margin, so that it seldom changes.
     pub fn capacity(&self, said: Capacity) -> Capacity {
-        let bytes = self.disk_bytes();
+        let bytes = self.disk_for_names();
         let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
         let fresh = || Some(bytes / 8 * 7).filter(|_| bytes < SMALL_DISK);
         let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
         Capacity { budget: self.schema.team.disk_budget, disk }
+    }
+
+    /// Their checkpoints must be rewritten without the part of the reserve that is only for commits.
+    fn disk_for_names(&self) -> u64 {
+        self.disk_bytes().saturating_sub(self.log.kept_reserve())
     }
 
     /// What the log has, and may still take.
@@ -43,8 +48,7 @@ impl Store {
 
     /// How much of a run nobody needs any more, once it has been read here.
     pub(super) fn unowed_end(&self, no: RunNo) -> u64 {
-        let to = self.schema[self[no].name.kind].to;
-        if self.has_records(no) && self.may_be_promoted(to.unwrap_or(NodeSet::ANYBODY)) {
+        if !self.may_drop(no) {
             return 0;
         }
         // An entry's room is five times its size, so this much has a snapshot.
@@ -59,12 +63,10 @@ impl Store {
     /// The offset from which received claim messages are refused for want of room, if there is one.
     pub(super) fn claims_limit(&self, no: RunNo) -> Option<u64> {
         let run = &self[no];
-        // The last windows may pass the budget. They are what frees it.
-        let most = self.schema.team.disk_budget.map(|budget| budget.saturating_add(self.largest_record()));
-        let is_spent = self.log.is_disk_the_limit() || most.is_none_or(|most| self.log.used() > most);
         match () {
             () if !self.is_full(Class::MissionCritical) => None,
-            () if self.is_full(Class::Claims) && is_spent => Some(run.prefix()),
+            // A window may pass any budget, since it has the votes that free it.
+            () if self.is_full(Class::Claims) && self.log.is_disk_the_limit() => Some(run.prefix()),
             () => Some(
                 self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned))
                     + self.claims_window(),
@@ -89,7 +91,8 @@ impl Store {
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
         let table = self.room.of_tasks;
-        let fill_disk = table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_bytes()) });
+        let fill_disk =
+            table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_for_names()) });
         if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk {
             return true;
         }
