@@ -24,7 +24,8 @@ Keeping dates from before neighbours compared their tables, when a node that had
 ## What is built
 
 - A kept record goes once **any teammate's** acknowledgement has passed its successor, whatever its role, its start or the successor's boot. In one run, that teammate has then been offered the record itself.
-- All kept records go when room is short. So a full node that is alone frees what it deletes.
+- When room is short, it is enough that a teammate is past the record itself. So a full node that is alone frees what it deletes.
+  At first all went then. A model's test showed that a full node so finished no version of a busy 7 kB value on 50 kbit/s, against 15 in 30 s before.
 - Values that wait to be entered raise an acknowledgement's start only for as long, in memory. Waits for them need no probes afterwards, and voids do not pass a false mark on.
 - Coded values that another node has deleted are no longer kept for their origin's deltas. The origin ends the key's chain when it hears of the deletion.
 

@@ -975,3 +975,8 @@ The value must still arrive within the same 4 s. The test now also demands that 
 
 `test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
 The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.
+
+## A rescued value has a higher version
+
+The checker let a value's version rise only after a disk fault. It now also allows that for [a rescue](slow-clocks.md): if the clocks are wrong, a teammate has deleted a prefix of the key, and the version is the last of a millisecond.
+That is **eased in that case**. Every rule on which value wins is unchanged, and one of them refused the first design.

@@ -174,8 +174,27 @@ fn with_neighbours(
         });
         let (own, theirs) = own.zip(theirs)?;
         crew.with(node, |machine| machine.recorder.count(Path::NeighboursCompared));
-        let difference = difference(scenario, &own, &theirs)?;
-        Some(format!("differs from its neighbour {} in {difference}", scenario.team.nodes[other.index()]))
+        let name = |node: NodeId| &scenario.team.nodes[node.index()];
+        if let Some(difference) = difference(scenario, &own, &theirs) {
+            return Some(format!("differs from its neighbour {} in {difference}", name(other)));
+        }
+        // One neighbour is enough for old versions to go, whoever is away.
+        let types = (0..).map(TypeId).zip(&scenario.team.types);
+        let kinds = types.filter(|(kind, def)| {
+            let is_plain = def.policy == Policy::Latest && def.limits.is_none() && !def.compress;
+            is_plain && radios_to(other).any(|radio| radio.carries(*kind))
+        });
+        let kinds: Vec<_> = kinds.map(|(kind, _)| kind).collect();
+        [node, other].into_iter().filter(|_| !kinds.is_empty()).find_map(|each| {
+            let mut old = None;
+            crew.with(each, |machine| old = machine.superseded_value(now, &kinds));
+            Some(format!(
+                "agrees with {}, and {} still keeps its superseded {}",
+                name(other),
+                name(each),
+                old?
+            ))
+        })
     })
 }
 

@@ -435,6 +435,33 @@ impl Machine {
         }
     }
 
+    /// An own value on its disk that is no longer current, of a type in which it has no bases. `None` also after a disk fault.
+    pub fn superseded_value(&mut self, now: Time, kinds: &[TypeId]) -> Option<String> {
+        let held = self.holdings(now).filter(|_| !self.has_had_disk_fault)?;
+        let is_current = |record: &rille_check::Record| {
+            let name = |it: &rille_check::Record| (it.id.kind, it.id.origin, it.version);
+            held.records
+                .iter()
+                .chain(&held.conflicts)
+                .any(|it| name(it) == name(record) && it.key == record.key)
+        };
+        let disk = self.storage.copy();
+        let archive = Archive::open(self.team.clone(), self.me, move || Ok(disk.clone()), kinds).ok()?;
+        let mut own = archive.filter_map(|step| match step {
+            Ok(Archived::Record { record, .. }) if record.id.origin == self.me => {
+                Some(recorder::record(record))
+            }
+            _ => None,
+        });
+        let old = own.find(|record| !is_current(record))?;
+        Some(format!(
+            "{} {:?} of version {}",
+            self.team.types[old.id.kind.index()].name,
+            old.key,
+            old.version
+        ))
+    }
+
     /// Whether it has wanted values whose turn has yet to come.
     pub fn has_early_values(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.node.early_values() > 0)

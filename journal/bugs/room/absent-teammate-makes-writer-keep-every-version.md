@@ -10,7 +10,7 @@ One of three nodes was off. A writer rewrote 6.4 MB of tiles, held 95 MB after 1
 A receiver that got over 4,096 values or 4 MiB in one commit entered the rest a moment later, and saved that as a skip. The writer then kept the old versions until every keeper had them. It did so too with only a relay in range.
 
 ## Fix
-An old version goes once any teammate is past its successor, or room is short. A delay is not saved as a skip. See [the design](../../superseded.md).
+An old version goes once any teammate is past its successor. A delay is not saved as a skip. See [the design](../../superseded.md).
 
 ## Cost
 A node that returns may skip more versions.

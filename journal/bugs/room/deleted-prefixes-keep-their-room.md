@@ -10,7 +10,7 @@ While a teammate was away, a node deleted two prefixes each day. On the third it
 The neighbour put the second deletion off until the first sweep had ended, and saved that as a skip. The deleter then waited for every keeper. Likewise, coded values of an absent origin were kept for its deltas.
 
 ## Fix
-Deleted values go once any teammate is past the deletion, or room is short. None is kept for deltas. See [the design](../../superseded.md).
+Deleted values go once any teammate is past the deletion. None is kept for deltas. See [the design](../../superseded.md).
 
 ## Cost
 A whole copy, where a delta crosses a teammate's deletion.

@@ -148,7 +148,7 @@ pub fn note_conflicts(read: &Values) {
     for conflict in &read.conflicts {
         let write = Event::from(conflict.clone()).text();
         rille_program::note(format_args!(
-            "conflict: a later write loses, as its node had missed a disk fault: {write}"
+            "conflict: a later write loses, after a disk fault or by a wrong clock: {write}"
         ));
     }
 }

@@ -13,7 +13,8 @@ const STEP_GAP: Duration = ms(20);
 #[derive(Default)]
 pub struct Tidying {
     next_step: Option<Time>,
-    /// How far the search for stale records has come, while there is one.
+    /// How far the searches for replaced and for stale records have come, while they last.
+    replaced_from: Option<Vec<u8>>,
     stale_from: Option<Vec<u8>>,
 }
 
@@ -30,9 +31,9 @@ impl Tidying {
 
 impl Node {
     pub(super) fn tidy(&mut self, now: Time) {
-        let has_more = self.store.drop_replaced();
+        let replaced_from = self.store.drop_replaced(&self.tidying.replaced_from.take().unwrap_or_default());
         let stale_from = self.tidying.stale_from.take().and_then(|from| self.store.drop_stale(&from));
-        self.tidying =
-            Tidying { next_step: (has_more || stale_from.is_some()).then_some(now + STEP_GAP), stale_from };
+        let next_step = (replaced_from.is_some() || stale_from.is_some()).then_some(now + STEP_GAP);
+        self.tidying = Tidying { next_step, replaced_from, stale_from };
     }
 }

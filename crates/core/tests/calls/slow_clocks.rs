@@ -209,6 +209,18 @@ fn a_value_does_not_come_back_in_place_of_a_reply_that_its_writer_never_got() {
 }
 
 #[test]
+#[should_panic = "only their writer rescues values"]
+fn later_writes_are_kept_though_their_writer_never_hears_of_the_deletion() {
+    let mut team = write_around_deletion(LAGS_MS[0]);
+    team.group(&[ROVER, OTHER]);
+    team.run(10);
+    assert_eq!(team.get(OTHER, LATEST, "a/new").unwrap(), b"later");
+    team.group(&[LANDER, OTHER]);
+    team.run(30);
+    assert!(conflicts(&mut team, OTHER).contains(&LATER[0].into()), "only their writer rescues values");
+}
+
+#[test]
 fn a_full_node_keeps_its_later_writes_within_its_budget() {
     let (mut team, tile) = (apart(BUDGET), noise(20_000));
     wake(&mut team, ROVER, LAGS_MS[0]);

@@ -1,9 +1,11 @@
 //! An absent teammate has no say in the room of a superseded or deleted value, and no replicated write loses a disk by that.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rille_core::Notice;
 use rille_types::Role::{Observer, Relay, Voter};
+use rille_types::{NodeId, NodeSet, Urgency};
 
 use crate::acknowledgements::{entries, restart_edited};
 use crate::deletion::delete;
@@ -126,6 +128,27 @@ fn a_full_node_that_is_alone_frees_what_it_deletes() {
     team.run(5);
     let second = fill(&mut team, 2);
     assert!(second > first * 3 / 4, "{second} batches after {first}");
+}
+
+#[test]
+fn a_full_node_finishes_versions_of_a_key_that_it_rewrites_faster_than_they_cross() {
+    let mut team = Script::new(3, BUDGET);
+    team.team.radio.rate_bps = 50_000;
+    team.team.types[LATEST.index()].urgency = Urgency::MissionCritical;
+    team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(2)));
+    team.restart(0);
+    team.team.disk_budget = None;
+    (1..3).for_each(|node| team.restart(node));
+    let mut team = without_last(team);
+    team.fill(0);
+    let (mut value, mut seen) = (noise(7000), BTreeSet::new());
+    for version in 0..150 {
+        value[0] = version;
+        team.write(0, LATEST, "key", &value);
+        (0..100).for_each(|_| team.step());
+        seen.extend(team.get(1, LATEST, "key").map(|value| value[0]));
+    }
+    assert!(seen.len() >= 5, "{seen:?}");
 }
 
 #[test]

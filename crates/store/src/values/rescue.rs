@@ -9,7 +9,7 @@
 //! - The commit that removes a value has its copy.
 
 use bytes::Bytes;
-use rille_types::{BootId, NodeId, TypeId, Version};
+use rille_types::{BootId, FILE_NOTES, NodeId, TypeId, Version};
 use rille_wire::{Ancestry, RecordId, RunName};
 
 use super::tombstone::{deleted_key, plain_key};
@@ -78,6 +78,10 @@ impl Store {
     fn rescued_version(&mut self, key: &str, value: Current) -> Option<Version> {
         let RunName { kind, origin, .. } = self[value.run].name;
         if origin != self.me || !self.values.lags.has_any() || deleted_key(key).is_some() {
+            return None;
+        }
+        // A file's notes are deleted once it is forgotten, and no program could end their conflicts.
+        if self.schema[kind].name == FILE_NOTES {
             return None;
         }
         let replaces = |other @ (_, it): (&str, Current)| {

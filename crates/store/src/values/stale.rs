@@ -5,7 +5,7 @@
 //!
 //! When to void is then only a matter of what teammates get soonest. A relay does so at once. The successor's origin does if nobody
 //! has been sent the record, or everybody has it. Otherwise it finishes sending the record: it keeps that until any one teammate is past
-//! the successor, or room is short. An absent node has no say. One that has skipped the record gets a copy if the successor is lost.
+//! the successor, or if room is short past the record itself. An absent node has no say. One that has skipped the record gets a copy if the successor is lost.
 //!
 //! A large record is *spared* while it is the next that a neighbour needs. One that is slower than the writer would otherwise
 //! never finish any version.
@@ -131,28 +131,32 @@ impl Store {
         }
     }
 
-    /// Voids the kept records whose successors a teammate is past, and all if room is short. Returns whether that takes
-    /// another step.
-    pub fn drop_replaced(&mut self) -> bool {
-        let (mut from, is_short) = (vec![table::REPLACED], !self.has_room_to_spare());
+    /// Voids the kept records whose successors a teammate is past. If room is short, it is enough that one is past the record.
+    ///
+    /// The first step starts `from` nothing, and each returns where the next does.
+    pub fn drop_replaced(&mut self, from: &[u8]) -> Option<Vec<u8>> {
+        let (mut from, is_short) = (table::key(table::REPLACED, from), !self.has_room_to_spare());
         for _ in 0..STEP_RECORDS {
-            let Some((key, winner, loser)) = self.first_replaced(&from) else { return false };
-            if self.get(winner.run).is_some() && (is_short || self.is_passed(winner)) {
+            let (key, winner, loser) = self.first_replaced(&from)?;
+            if self.is_passed(winner) || is_short && self.is_passed(loser) {
                 self.log.delete(&key);
                 // Damage may have taken its run's name, and the bytes with that.
                 if self.get(loser.run).is_some() {
                     self.drop_superseded(loser.run, loser.start..loser.end);
                 }
+            } else if is_short {
+                from = [key, vec![0]].concat();
             } else {
                 from = table::key(table::REPLACED, &(winner.run + 1).to_be_bytes());
             }
         }
-        true
+        Some(from.split_off(1))
     }
 
     /// Whether a teammate of any role needs no more of a record, or no keeper is left.
     fn is_passed(&self, Current { run, end, .. }: Current) -> bool {
-        self.teammates().iter().any(|node| self[run].ack(node).to >= end) || self.keepers(run).is_empty()
+        let is_past = |node| self[run].ack(node).to >= end;
+        self.get(run).is_some() && (self.teammates().iter().any(is_past) || self.keepers(run).is_empty())
     }
 
     /// The first such entry from a key on: its own key, the winner and the loser.
