@@ -44,10 +44,14 @@ waits = [client.wait_replicated(receipt, timeout=30) for receipt in receipts]
 
 def shown():
     words = [] if lab.CONTROL else ["--conflicts"]
-    scans = (node.call("scan", "map.coarse", "--json", *words).stdout.splitlines() for node in (lander, rover))
+    scans = (
+        node.call("scan", "map.coarse", "--json", *words).stdout.splitlines() for node in (lander, rover)
+    )
     return [[json.loads(line)["key"] for line in lines] for lines in scans]
 
 
-lab.need(lambda: operator.get(rover, "map.coarse", "sector-1/seen") is None, 30, "the deletion did not arrive")
+lab.need(
+    lambda: operator.get(rover, "map.coarse", "sector-1/seen") is None, 30, "the deletion did not arrive"
+)
 has_later = lab.until(lambda: shown() == [LATER] * 2, 20)
 lab.verdict(has_later and all(waits), f"the lander and the rover show {shown()}; the waits gave {waits}")

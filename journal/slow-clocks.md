@@ -1,0 +1,44 @@
+# A slow clock under a deleted prefix
+
+This adds to [prefixes.md](prefixes.md) and [conflicts.md](conflicts.md).
+
+## The problem
+
+A prefix's deletion removes by version alone, also what its node has never seen. A rover without a clock battery is behind after each sleep, so an earlier deletion destroyed its later writes, and their waits said "replicated".
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Every node writes by the fastest clock that it has met | One fast clock then makes each deletion remove the later writes of all that have not met it. It does nothing for rovers that are slow together. |
+| A deletion removes only what its node has seen | An absent rover's earlier writes would stay, with right clocks too, and it would have a say in their room. |
+| Compare clocks, and nothing else | If both clocks are slow and the deleter's is then set, values return that it had deleted knowingly. |
+| The origin writes the value again at the deletion's version, so that it stays | Built first. Five of 400 seeds of `--focus prefixes` objected: the value beat a teammate's reply to it, which the deletion had removed or which had the same version. No order fits between a deletion and the writes that follow it, and the origin may never get the reply. |
+| **The same, just below the deletion, as a conflict** | Built. |
+
+## What is built
+
+1. A frame's first echo has its sender's wall clock. A session needs an echo, so the clock comes before any deletion.
+2. A node saves its *lag* behind each teammate, for each boot and each forward step of its clock. A boot that met nobody takes the next one's.
+3. A deletion's payload has the ends of the teammates' runs. What lies before those is earlier with any clocks.
+4. The origin copies any other value that its lag may make later, in the commit that removes it. The copy has the version just below the deletion's. A deletion takes a whole millisecond, so that none of its node's values has that.
+5. Such a copy is hidden and not removed, as after a missed epoch. A probe's answer no longer takes a teammate's deleted prefix for a value, so a wait ends only once the copy has a second disk.
+
+No existing mechanism had the clocks: the answer that ends a hold comes once in a boot, from one neighbour, and has the fastest clock that this one has heard of.
+
+The notes on files are not rescued: they are deleted once their file is forgotten.
+
+A lag errs on the high side, since that costs only a needless conflict.
+
+## What it costs
+
+- Five bytes in each frame with an echo, about ten in a prefix's deletion for each teammate that has written the type, and 64 small entries in the table.
+- A program must write the key again to make the value current.
+- A node that gets the copy before the deletion shows the value once more, under the higher version.
+- A deletion's version can be up to a millisecond later.
+
+## What is left
+
+- [Only the origin rescues](bugs/values/dead-slow-writer-loses-values-to-deleted-prefix.md).
+- A clock that stood still in a sleep, met nobody in that boot, and is right in the next leaves the same disks and frames as a right one.
+- Writes and deletions of a single key still go by the clocks as they read.
