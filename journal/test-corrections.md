@@ -980,3 +980,7 @@ The test that replaces it demands the same deliveries, but at once. It also dema
 
 The checker let a value's version rise only after a disk fault. It now also allows that for [a rescue](slow-clocks.md): if the clocks are wrong, a teammate has deleted a prefix of the key, and the version is the last of a millisecond.
 That is **eased in that case**. Every rule on which value wins is unchanged, and one of them refused the first design.
+## What a killed backup has left
+
+`test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
+It now demands a refusal first, and the same as before once the directory has a draft's mark. The bug's script kills a real backup.
