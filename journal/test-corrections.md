@@ -978,6 +978,7 @@ The test that replaces it demands the same deliveries, but at once. It also dema
 
 ## A rescued value has a higher version
 
+An echo is five bytes longer, and the wire test that counts its bytes says so.
 The checker let a value's version rise only after a disk fault. It now also allows that for [a rescue](slow-clocks.md): if the clocks are wrong, a teammate has deleted a prefix of the key, and the version is the last of a millisecond.
 That is **eased in that case**. Every rule on which value wins is unchanged, and one of them refused the first design.
 ## What a killed backup has left

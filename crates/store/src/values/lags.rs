@@ -21,7 +21,7 @@ const DELAY_MS: u64 = 250;
 const MOST_STRETCHES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-struct Stretch {
+struct ClockStretch {
     boot: BootId,
     /// That of the disk. What it knew before a fault says nothing of the writes that it has lost.
     incarnation: u64,
@@ -35,7 +35,7 @@ struct Stretch {
 #[derive(Default)]
 pub struct Lags {
     /// Each with its number, the present one last.
-    stretches: VecDeque<(u32, Stretch)>,
+    stretches: VecDeque<(u32, ClockStretch)>,
     /// What the wall clock read at the node's time zero, by the last commit.
     zero_ms: Option<i64>,
     /// The same for the clocks that teammates have told since.
@@ -92,7 +92,7 @@ impl Lags {
             let (step_ms, lags_ms) = (step.unwrap_or(0), BTreeMap::new());
             let number = self.stretches.back().map_or(0, |(number, _)| number.wrapping_add(1));
             self.stretches
-                .push_back((number, Stretch { boot, incarnation, from_ms: wall_ms, step_ms, lags_ms }));
+                .push_back((number, ClockStretch { boot, incarnation, from_ms: wall_ms, step_ms, lags_ms }));
             let surplus = self.stretches.len().saturating_sub(MOST_STRETCHES);
             self.stretches.drain(..surplus).for_each(|(number, _)| log.delete(&key(number)));
         }
@@ -118,7 +118,7 @@ impl Lags {
     }
 
     fn review(&mut self) {
-        let is_slow = |it: &Stretch| it.step_ms > 0 || it.lags_ms.values().any(|lag| *lag > 0);
+        let is_slow = |it: &ClockStretch| it.step_ms > 0 || it.lags_ms.values().any(|lag| *lag > 0);
         self.has_any = self.stretches.iter().any(|(_, stretch)| is_slow(stretch));
     }
 
@@ -137,7 +137,7 @@ impl Lags {
     ) -> Option<u64> {
         let stretches = || self.stretches.iter().map(|(_, it)| it).filter(|it| it.incarnation == incarnation);
         // A write has its time a moment before the commit that notices a step.
-        let has_followed = |it: &&Stretch| it.boot == boot && it.from_ms <= wall_ms + TOLERANCE_MS;
+        let has_followed = |it: &&ClockStretch| it.boot == boot && it.from_ms <= wall_ms + TOLERANCE_MS;
         let first = stretches().position(|it| it.boot == boot)?;
         let first = first + stretches().skip(first + 1).take_while(has_followed).count();
         let (mut steps, mut most) = (0, 0);

@@ -18,7 +18,7 @@ use crate::table::{self, Current};
 use crate::{Stage, Store};
 
 /// The end of each of the teammates' runs: its origin, its last boot, and the offset in that.
-type Heard = Vec<(NodeId, BootId, u64)>;
+type HeardEnds = Vec<(NodeId, BootId, u64)>;
 
 impl Store {
     /// Compares the clocks that teammates have told with this node's, in the commit that begins.
@@ -33,7 +33,7 @@ impl Store {
         let runs =
             runs.filter(|run| run.name.origin != self.me && run.ancestry != Ancestry::Proxy && run.end > 0);
         let ends = runs.map(|run| run.id_at(run.end)).map(|id| (id.origin, id.boot, id.seq));
-        table::encode(&ends.collect::<Heard>()).into()
+        table::encode(&ends.collect::<HeardEnds>()).into()
     }
 
     /// Whether own values of a type that a deleted prefix hides may yet be rescued.
@@ -114,7 +114,7 @@ impl Store {
         let RunName { kind, origin: deleter, .. } = self[deletion.run].name;
         let payload = self.fetch(deletion).and_then(|content| content.payload.open());
         // Format 6 has no such payload, and neither has the copy that a full node makes.
-        let Some(heard) = payload.and_then(|bytes| postcard::from_bytes::<Heard>(&bytes).ok()) else {
+        let Some(heard) = payload.and_then(|bytes| postcard::from_bytes::<HeardEnds>(&bytes).ok()) else {
             return self[write.run].ack(deleter).to >= write.end;
         };
         heard.into_iter().filter(|(origin, ..)| *origin == self.me).any(|(origin, boot, seq)| {
