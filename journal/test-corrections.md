@@ -965,7 +965,9 @@ The node is now frozen for the copy. The workload and the verdict are unchanged.
 ## Fencing numbers after a reboot
 
 Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
+`shared-modem-address-hides-clone --swapped` reboots twice, and demanded the number 2. It now demands one more than before the swap.
 The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.
+It also objected to `CatchingUp` from `held` on a sound disk. That is now allowed from a restart amid a claim until a majority has answered about the task, so it is **eased in that case**. The list that it accepted there could be wrong.
 
 ## A delta that crosses a teammate's deletion
 
@@ -981,6 +983,10 @@ The test that replaces it demands the same deliveries, but at once. It also dema
 An echo is five bytes longer, and the wire test that counts its bytes says so.
 The checker let a value's version rise only after a disk fault. It now also allows that for [a rescue](slow-clocks.md): if the clocks are wrong, a teammate has deleted a prefix of the key, and the version is the last of a millisecond.
 That is **eased in that case**. Every rule on which value wins is unchanged, and one of them refused the first design.
+## A write that is too large, on a node that may lack a revision
+
+The simulator, the runner and the audit allowed only `TooLarge` for a write above `max_bytes`. That answer [was wrong](bugs/waits/blank-disk-calls-new-recipient-invalid.md) where a lost revision may have raised the limit.
+They now allow `CatchingUp` too, but only where a limit is set, and on a node that has had a disk fault or a team that has revisions. So they are **eased in that case**.
 ## What a killed backup has left
 
 `test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
