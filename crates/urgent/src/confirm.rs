@@ -57,6 +57,8 @@ pub struct Confirmations {
     pub(super) staged: Vec<Save>,
     /// Not yet reported, each with the time at which it became durable.
     pub(super) saved: Vec<(Save, Time)>,
+    /// The questions that have had their commit, each with the time of its last answer.
+    answered: BTreeMap<(TypeId, NodeId, BootId, u64), Time>,
     logged: LoggedRecords,
     pub(super) lapsed: LapsedRecords,
 }
@@ -89,8 +91,13 @@ struct Wait {
 }
 
 impl Confirmations {
-    fn has_questions(&self) -> bool {
-        self.waits.values().rev().any(|wait| !wait.is_over)
+    /// The nodes whose answers would end a wait.
+    fn answerers(&self, wait: &Wait) -> NodeSet {
+        wait.named.map_or(self.keepers, NodeSet::of)
+    }
+
+    fn has_questions(&self, neighbours: NodeSet) -> bool {
+        self.waits.values().rev().any(|wait| !wait.is_over && !(self.answerers(wait) & neighbours).is_empty())
     }
 
     /// Lets no answer count that is about the old parts of a stream which is sent anew, behind records that its sender may lack.
@@ -104,12 +111,14 @@ impl Confirmations {
         self.keepers = store.keeping_teammates();
         self.lapsed.sweep(now);
         self.logged.sweep(now);
+        self.answered.retain(|_, at| now < *at + ANSWER_TIME);
         self.saved.retain(|(save, at)| save.detour.is_none() || now < *at + DETOUR_GAP * 2);
     }
 
     /// When the questions are next put to any of `listeners` whose usual way is another radio.
     fn detour_due(&self, links: &Links, listeners: NodeSet) -> Time {
-        let Some(oldest) = self.waits.values().next().filter(|_| self.has_questions()) else {
+        let Some(oldest) = self.waits.values().next().filter(|_| self.has_questions(links.all_neighbours))
+        else {
             return Time::NEVER;
         };
         let last =
@@ -121,7 +130,7 @@ impl Confirmations {
     ///
     /// Without broadcast each neighbour costs two frames. So one is asked at first, and all if it gives no answer.
     fn take_turn_to_ask(&mut self, now: Time, listeners: NodeSet, neighbours: NodeSet) -> bool {
-        if !self.has_questions() {
+        if !self.has_questions(neighbours) {
             self.unasked = NodeSet::EMPTY;
         } else if now >= self.asked_at + ASK_GAP && !listeners.is_empty() {
             let is_unanswered = self.waits.values().any(|wait| !wait.asked.is_empty());
@@ -211,7 +220,9 @@ impl Urgent {
         let listeners = neighbours & links.talkers();
         let Confirmations { asked_at, unasked, saved, .. } = &self.confirmations;
         let question = match () {
-            () if !self.confirmations.has_questions() || listeners.is_empty() => Time::NEVER,
+            () if !self.confirmations.has_questions(links.all_neighbours) || listeners.is_empty() => {
+                Time::NEVER
+            }
             () if (*unasked & listeners).is_empty() => *asked_at + ASK_GAP,
             () => *asked_at,
         };
@@ -238,6 +249,7 @@ impl Urgent {
             let is_told = audience.contains(origin)
                 && detour.map_or_else(is_way, |radio| radio == links.radio)
                 && draft.push(&Item::Saved { as_guest, kind, origin, boot, seq });
+            self.confirmations.answered.extend(is_told.then_some(((kind, origin, boot, seq), now)));
             !is_told && links.all_neighbours.contains(origin)
         });
         let listeners = audience & links.neighbours;
@@ -255,17 +267,14 @@ impl Urgent {
     /// Waits that get no answer pile up until they fill the frame. So the newest go first, and the others take turns.
     fn fill_questions(&mut self, now: Time, neighbours: NodeSet, draft: &mut Draft) {
         let (mut waits, mut asked) = (std::mem::take(&mut self.confirmations.waits), BTreeSet::new());
-        let has_keeper = !(neighbours & self.confirmations.keepers).is_empty();
         let mut has_no_room = |(call, wait): (&CallId, &mut Wait)| {
-            let is_near = wait.named.is_none_or(|node| neighbours.contains(node));
+            let is_near = !(self.confirmations.answerers(wait) & neighbours).is_empty();
             let (kind, seq) = (wait.receipt.id.kind, is_near.then(|| self.asked_about(now, &wait.receipt))??);
             if !asked.contains(&(kind, seq)) && !draft.push(&Item::Save { kind, seq }) {
                 return Some(*call);
             }
             asked.insert((kind, seq));
-            if wait.named.is_some() || has_keeper {
-                wait.answered_by = wait.answered_by.max(now.min(wait.ends) + ANSWER_TIME);
-            }
+            wait.answered_by = wait.answered_by.max(now.min(wait.ends) + ANSWER_TIME);
             if wait.asked.last() != Some(&seq) {
                 wait.asked.push(seq);
             }
@@ -292,7 +301,10 @@ impl Urgent {
         if self.log_asked(links.session(origin).heard_at, store, index, seq)
             && !self.confirmations.saved.iter().any(|(waiting, _)| *waiting == save)
         {
-            self.confirmations.staged.push(save);
+            match self.confirmations.answered.contains_key(&(kind, origin, boot, seq)) {
+                true => self.confirmations.saved.push((save, links.session(origin).heard_at)),
+                false => self.confirmations.staged.push(save),
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use rille_store::Store;
-use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
+use rille_types::{NodeId, NodeSet, Policy, Time};
 use rille_wire::{CallId, Notice, Probe, ShortKey, Subject};
 
 use super::{ANSWER_TIME, Wait};
@@ -35,25 +35,22 @@ impl Urgent {
         !self.confirmations.waits.is_empty()
     }
 
-    /// At most `most` probes that are due. `keeper` gives the node to ask about a type, if no neighbour will do.
+    /// At most `most` probes that are due. `keeper` is the node to ask, if no neighbour will do.
     /// `far` has the nodes that only relays reach, and `hops` their distances.
     pub fn far_probes(
         &mut self,
         now: Time,
         most: usize,
         far: NodeSet,
-        keeper: impl Fn(TypeId) -> Option<NodeId>,
+        keeper: Option<NodeId>,
         hops: impl Fn(NodeId) -> u8,
     ) -> Vec<Probe> {
-        let keepers: Vec<_> = self.schema.ids().map(keeper).collect();
         let is_due = |(_, wait): &(&CallId, &Wait)| {
             wait.named.is_none_or(|node| far.contains(node)) && (wait.far.due..wait.ends).contains(&now)
         };
         // With more waits than probes, the oldest records would all expire before their answers came.
         let mut due: Vec<_> = (self.confirmations.waits.iter().filter(is_due))
-            .filter_map(|(call, wait)| {
-                Some((wait.far.due, Reverse(*call), wait.named.or(keepers[wait.receipt.id.kind.index()])?))
-            })
+            .filter_map(|(call, wait)| Some((wait.far.due, Reverse(*call), wait.named.or(keeper)?)))
             .collect();
         due.sort_unstable();
         due.into_iter()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rille_log::RunNo;
 use rille_store::Current;
-use rille_types::{NodeSet, Time, TypeId};
+use rille_types::{NodeSet, Time};
 use rille_wire::{Probe, RunName, ShortKey, Subject};
 
 use super::Node;
@@ -111,13 +111,10 @@ impl Node {
         let far = self.store.teammates() - self.links.neighbours;
         let far = far - self.links.out_of_reach(now, far);
         let keepers = self.store.keeping_teammates();
-        let mut by_distance = Vec::from_iter((keepers - self.links.out_of_reach(now, keepers)).iter());
-        by_distance.sort_by_cached_key(|node| self.links.hops_to(now, *node));
-        let keeper = |kind: TypeId| {
-            let recipients = self.schema[kind].to.unwrap_or(keepers) & keepers;
-            let nearest = by_distance.iter().copied().find(|node| recipients.contains(*node));
-            nearest.filter(|_| has_guests && (recipients & self.links.neighbours).is_empty())
-        };
+        // Every voter and member takes these records, whatever their `to` says.
+        let in_reach = keepers - self.links.out_of_reach(now, keepers);
+        let nearest = in_reach.iter().min_by_key(|node| self.links.hops_to(now, *node));
+        let keeper = nearest.filter(|_| has_guests && (keepers & self.links.neighbours).is_empty());
         for probe in self.urgent.far_probes(now, most, far, keeper, |node| self.links.hops_to(now, node)) {
             let is_to_guest = !keepers.covers(probe.nodes);
             let (bulk, cx) = self.bulk(now);
