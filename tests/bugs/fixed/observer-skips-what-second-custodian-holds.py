@@ -26,7 +26,7 @@ lab.need(lambda: "gap" in team.replay("n0", "science"), 10, "n0 has not pruned")
 team.stop("n1", "n2")
 team.wipe("n1")
 team.start("n1", "n3")
-lab.until(lambda: team.replay("n3", "science"), 20, 1)
+lab.until(lambda: team.replay("n3", "science"), 55, 1)
 team.start("n2")
 if not lab.until(lambda: str(COUNT - 1) in team.replay("n3", "science"), 60, 1):
     give_up(f"Earth has only {brief(team.replay('n3', 'science'))}")

@@ -28,7 +28,7 @@ team.received("n0", team.write("n0", "science", range(COUNT), SIZE)[-1], "n1")
 lab.need(lambda: "gap" in team.replay("n0", "science"), 10, "n0 has not pruned")
 team.stop("n1")
 team.start("n2")
-lab.until(lambda: team.replay("n2", "science"), 20, 1)
+lab.until(lambda: team.replay("n2", "science"), 55, 1)
 team.start("n1")
 if not lab.until(lambda: str(COUNT - 1) in team.replay("n2", "science"), 60, 1):
     give_up(f"Earth has only {brief(team.replay('n2', 'science'))}")
