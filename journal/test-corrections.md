@@ -961,3 +961,17 @@ The test now waits until the founder's status lists the newcomer, and then deman
 
 `ended-files-fill-budget` copied a running node's folder of files. Once in CI the node renamed a draft between the listing and the copy, and the set-up failed.
 The node is now frozen for the copy. The workload and the verdict are unchanged.
+
+## Fencing numbers after a reboot
+
+Every reboot now renews a node's tasks. Two tests in `claims/src/tests/copies.rs` demanded the old number on hardware with serial numbers, which was the bug. They now demand the exact higher one.
+The audit demanded a higher number only where status said `anonymous`. It now demands it after every reboot, and refuses it otherwise.
+
+## A delta that crosses a teammate's deletion
+
+`a_delta_that_beats_a_teammates_deletion_still_finds_its_base` demanded that no copy be needed, which took keeping deleted values for an absent origin. [That is removed](superseded.md) on purpose, so the bound on air is **eased** to one copy and one new base.
+The value must still arrive within the same 4 s. The test now also demands that each of the next three versions arrives within 2 s.
+## A node that cannot write its revision
+
+`test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
+The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_log::{Log, RunNo};
-use rille_types::{Keep, Time, TypeId};
+use rille_log::RunNo;
+use rille_types::{Time, TypeId};
 
 use crate::{Store, table};
 
@@ -17,9 +17,9 @@ const SLICES: u32 = 32;
 const SHORTEST_SLICE: Duration = Duration::from_secs(1);
 /// A power cut takes at most this much from the ages.
 const SAVING_GAP: Duration = Duration::from_secs(30);
+/// In any more time between two counts the node has not run, as in a suspend.
+const LONGEST_TICK: Duration = Duration::from_secs(2);
 
-/// Present with a type's number if this node kept it always at the last start that had the type.
-const ALWAYS: [u8; 2] = [table::RETENTION, 0];
 /// The running time. With a run's number: its marks.
 const AGES: [u8; 2] = [table::RETENTION, 1];
 
@@ -39,25 +39,9 @@ fn marks_key(no: RunNo) -> Vec<u8> {
     [&AGES[..], &no.to_be_bytes()].concat()
 }
 
-fn always_key(type_number: u16) -> Vec<u8> {
-    [ALWAYS, type_number.to_be_bytes()].concat()
-}
-
-/// For a type that the team file no longer has.
-pub(super) fn was_kept_always(log: &Log, type_number: u16) -> bool {
-    log.get(&always_key(type_number)).is_some()
-}
-
 impl Store {
     /// Follows the team file. Ages begin when a type gets a duration, and again on a damaged disk, which may number its runs anew.
     pub(crate) fn load_retention(&mut self, is_damaged: bool) {
-        for kind in self.schema.ids() {
-            let key = always_key(self.type_numbers[kind.index()]);
-            match self.keep(kind) {
-                Some(Keep::Always) => self.log.put(&key, &[]),
-                _ => self.log.delete(&key),
-            }
-        }
         let running = table::load(&self.log, &AGES).unwrap_or_default();
         let entries = table::tagged_from(&self.log, table::RETENTION, &AGES[1..]);
         let noted = entries.filter_map(|(key, _)| Some(RunNo::from_be_bytes(key[1..].try_into().ok()?)));
@@ -72,18 +56,15 @@ impl Store {
         self.room.ages = Ages { running, saved: running, counted_at: None, marks };
     }
 
-    fn keep(&self, kind: TypeId) -> Option<Keep> {
-        self.schema[kind].retention.of(self.me)
-    }
-
     fn age_limit(&self, kind: TypeId) -> Option<Duration> {
-        self.schema[kind].retention.age(self.me)
+        self.schema[kind].retention.age(self.me).filter(|_| !self.is_kept_always(kind))
     }
 
     /// Lets history grow older, and notes what has been stored since the last call.
     pub fn count_ages(&mut self, now: Time) {
         let ages = &mut self.room.ages;
-        ages.running += ages.counted_at.replace(now).map_or(Duration::ZERO, |last| now - last);
+        ages.running +=
+            ages.counted_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(LONGEST_TICK));
         let limits = self.schema.ids().filter_map(|kind| Some((kind, self.age_limit(kind)?)));
         let runs = limits.flat_map(|(kind, limit)| self.runs_of(kind).map(move |(no, _)| (no, limit)));
         let (running, mut must_save) = (self.room.ages.running, false);
@@ -124,9 +105,5 @@ impl Store {
             true => 0,
             false => self.observed_end(no).max(self.aged_end(no)),
         }
-    }
-
-    pub(super) fn is_kept_always(&self, kind: TypeId) -> bool {
-        self.keep(kind) == Some(Keep::Always)
     }
 }
