@@ -12,8 +12,9 @@ It was also relied on after a promotion, and for a custodian's observers.
 | A promoted observer | It notes how far it had passed each run, and confirms nothing while it lacks such bytes and a keeper does too. | The same rule without a note: then one absent newcomer stops all confirmations of every stream that has been pruned. |
 | Its progress | It fetches those bytes as it would for a recall, if the keeper that lacks them is out of reach and a neighbour has them. | Waiting for that keeper, which may take days. Or always fetching: two nodes that are promoted together would each fetch all history for the other, or wait for each other for good if nobody has it. |
 | What relieves a rover | The custodian's own word, in a new field of its acknowledgement. | Moving the acknowledgement's start with pruning. A saved start is stale, and says nothing of the future: while a revision spreads, the old and the new custodian would each prune because the other holds the records. It would also make waits for chunks need probes, and one hole that was given up would hide all before it. |
+| How long that word holds | For the observers that it names, and on nodes whose revision is no later. A node forgets the words of those that its settings do not name. | A bare offset, which was built first. A model's test lost records twice by it: a word outlived a change of custodian and back, since hearsay cannot take one back, and a sleeping custodian's word was taken to cover a new observer. |
 | Whom an observer awaits before a gap | The writer and each recipient that may be keeping the records. Signers add the custodians that their own settings name. | One keeper speaking for those with the same `keep` ([retention](retention.md)), which lost records in three ways. |
-| An observer with a new disk | A node that saw the old disk acknowledge the bytes signs for the absent rovers. | Awaiting everybody, which was tried first. It brought back the stall that [retention](retention.md) describes, and its test failed. |
+| An observer with a new disk, or records past their age | A node that saw the old disk acknowledge the bytes, or on which they have reached that age, signs for the absent rovers. | Awaiting everybody, which was tried first. It brought back the stall that [retention](retention.md) describes, and its test failed. |
 
 Two suspected siblings lose nothing that was confirmed. A handover goes by the ends of acknowledgements, but bytes that every keeper has passed are history, which its node would have pruned as a member too.
 A full carrier drops what a keeper has passed, and a carrier's copy never counts as replicated.

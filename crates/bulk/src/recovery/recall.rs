@@ -183,16 +183,18 @@ impl Bulk {
         }
     }
 
-    /// Signs for the absent nodes other than custodians, if an observer asks for bytes that it has had before it lost its disk.
+    /// Signs for the absent nodes other than custodians, if an observer asks for bytes that they are known not to keep for it.
     fn excuse_absent(&mut self, cx: &Context, key @ (.., asker): Key) {
         let (store, Some(rumour)) = (&*cx.store, self.recalls.known.get_mut(&key)) else { return };
         let Recall { run: no, range, signed, holders, .. } = &mut rumour.fact;
         let custodians = store.schema[store[*no].name.kind].custodians();
         let absent = (store.keeping_for_observers(*no) & store.out_of_reach())
             - (custodians | *holders | *signed | NodeSet::of(asker));
-        let had = store.once_observed(*no, asker);
-        if !absent.is_empty() && range.start < had && store.named_observers(*no).contains(asker) {
-            (range.end, *signed) = (range.end.min(had), *signed | absent);
+        let ends = absent.iter().map(|node| (node, store.unkept_end(*no, asker, node)));
+        let excused: Vec<_> = ends.filter(|(_, end)| range.start < *end).collect();
+        if !excused.is_empty() && store.named_observers(*no).contains(asker) {
+            range.end = excused.iter().map(|(_, end)| *end).fold(range.end, u64::min);
+            excused.into_iter().for_each(|(node, _)| signed.insert(node));
             rumour.retell();
             self.teller.hasten(cx.now, cx.links.neighbours);
         }

@@ -20,7 +20,7 @@ use rille_store::{Run, Store};
 use rille_types::{NodeId, NodeSet, Time};
 use rille_wire::bucket::Bucket;
 use rille_wire::intervals::{Class, Intervals};
-use rille_wire::{Ack, Draft, Item};
+use rille_wire::{Ack, Custody, Draft, Item};
 
 use super::translate::Stretch;
 use crate::{Bulk, Context};
@@ -231,23 +231,21 @@ impl Bulk {
         }
         let (known, goes_on_alike) = (cx.store[no].ack(node), stretch.theirs.end == u64::MAX);
         // A neighbour speaks for itself. Taking a higher figure all the same shows when it has to be taken back.
-        if !(cx.links.neighbours - self.hearsay.faint).contains(node) || cx.store.has_carriers(no) {
+        let is_near = (cx.links.neighbours - self.hearsay.faint).contains(node);
+        if !is_near || cx.store.has_carriers(no) {
             // An origin that has all of the teller's run may lack a branch that has left it.
             let has_all = theirs.to == u64::MAX && goes_on_alike;
             let custody = stretch.custody(known, theirs, known.to == u64::MAX);
-            self.note_acked(
-                cx,
-                no,
-                node,
-                if has_all { Ack { custody, ..Ack::WRITER } } else { stretch.ack(known, theirs, false) },
-            );
+            let ack =
+                if has_all { Ack { custody, ..Ack::WRITER } } else { stretch.ack(known, theirs, false) };
+            let custody = if is_near && ack.to == known.to { known.custody } else { ack.custody };
+            self.note_acked(cx, no, node, Ack { custody, ..ack });
         }
         if has_fallen {
             self.note_setbacks(cx, no, node, setbacks);
         }
         // A figure is compared only where both runs have the same bytes, or each side could find the other's too low.
-        let seeks_custody =
-            asks && goes_on_alike && theirs.custody.is_none() && cx.store.custodians(no).contains(node);
+        let seeks_custody = asks && goes_on_alike && cx.store.custodians(no).contains(node);
         if !seeks_custody
             && (theirs.to == u64::MAX || !(goes_on_alike || stretch.theirs.contains(&theirs.to)))
         {
@@ -256,8 +254,8 @@ impl Bulk {
         let is_rooted = stretch.theirs.start == 0 && cx.store.is_rooted_at(no, node);
         let ours = cx.store[no].ack(node);
         let their_end = if theirs.to == u64::MAX { u64::MAX } else { stretch.position(theirs.to) };
-        if (their_end, theirs.is_rooted, theirs.custody.is_some())
-            < (ours.to, is_rooted, ours.custody.is_some() && goes_on_alike)
+        if (their_end, theirs.is_rooted, theirs.custody.map(Custody::terms))
+            < (ours.to, is_rooted, ours.custody.map(Custody::terms).filter(|_| goes_on_alike))
             && says_something(cx.store, (no, node))
         {
             self.hearsay.plan((no, node), NodeSet::of(from));

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
-use rille_wire::{Ack, Boots, Extent, GivenUp, Label, Meaning, RecordId, RunName, Summary};
+use rille_wire::{Ack, Boots, Custody, Extent, GivenUp, Label, Meaning, RecordId, RunName, Summary};
 
 use super::names::our_name;
 use crate::{Bulk, Context};
@@ -75,14 +75,14 @@ impl Stretch {
     }
 
     /// The same for its custody. `may_be_older`: `theirs` is hearsay, and goes no further than what was known.
-    pub fn custody(&self, known: Ack, theirs: Ack, may_be_older: bool) -> Option<u64> {
-        let custody =
-            theirs.custody.map(|start| if start > self.theirs.start { self.position(start) } else { 0 });
-        match self.start {
-            0 if may_be_older => custody.max(known.custody),
-            0 if self.theirs.end == u64::MAX => custody,
-            _ => custody.map(|start| start.max(known.custody.unwrap_or(self.start))),
-        }
+    pub fn custody(&self, known: Ack, theirs: Ack, may_be_older: bool) -> Option<Custody> {
+        let is_whole_run = self.start == 0 && self.theirs.end == u64::MAX;
+        let custody = theirs.custody.map(|said| {
+            let start = if said.start > self.theirs.start { self.position(said.start) } else { 0 };
+            let of_rest = known.custody.filter(|known| known.terms() == said.terms() && !is_whole_run);
+            Custody { start: start.max(of_rest.map_or(self.start, |known| known.start)), ..said }
+        });
+        if may_be_older { custody.max(known.custody) } else { custody }
     }
 
     pub fn given_up(&self, theirs: &GivenUp) -> GivenUp {

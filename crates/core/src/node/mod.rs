@@ -179,6 +179,7 @@ impl Node {
         let Config { team, revision, keys, me, boot, clock, fingerprint } = config;
         let schema = Arc::new(Schema::new(team.clone()));
         let mut store = Store::open(log, schema.clone(), me, boot, (clock, now))?;
+        store.set_revision(revision);
         cursors::drop_unwanted_disputes(&mut store);
         let links = AllLinks::new(&schema, me, boot, now);
         let radios = RadioState::all(&schema, &keys, &links, me);

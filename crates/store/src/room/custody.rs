@@ -1,13 +1,16 @@
 //! Who keeps an `all` type's records for the observers in its `to`.
 //!
 //! Its writers and its other recipients do, unless they are told not to. A *custodian* relieves the others, by saying in its
-//! acknowledgement what it has in [custody](rille_wire::Ack::custody).
+//! acknowledgement what it has in [`Custody`].
 //!
 //! Invariant: settings say only who may be keeping a record, since they differ between nodes and change. That a teammate holds
 //! it, or does not, takes that teammate's word.
+//!
+//! Invariant: a word relieves no node that has later settings. So no two nodes prune by each other's words, however old those are.
 
 use rille_log::RunNo;
-use rille_types::{Keep, NodeId, NodeSet};
+use rille_types::{Keep, NodeId, NodeSet, TypeId};
+use rille_wire::{Ack, Custody};
 
 use crate::runs::carry::kept_key;
 use crate::{Store, table};
@@ -72,21 +75,41 @@ impl Store {
         self.acked_by(no, self.awaited_observers(no)) < self[no].end && self.custodians(no).contains(self.me)
     }
 
-    /// The start of this node's custody, if it is a custodian and has fsynced what it has fetched for that.
-    pub fn custody(&self, no: RunNo) -> Option<u64> {
+    /// This node's word, if it is a custodian and has fsynced what it has fetched for that.
+    pub fn custody(&self, no: RunNo) -> Option<Custody> {
         let observers = self.awaited_observers(no);
         (!observers.is_empty() && self.custodians(no).contains(self.me) && !self.has_unsynced(no)).then(
             || {
                 let unheld = self.unheld(no, self.acked_by(no, observers)..self[no].prefix());
-                unheld.last().map_or(0, |bytes| bytes.end)
+                Custody {
+                    revision: self.room.revision,
+                    observers,
+                    start: unheld.last().map_or(0, |bytes| bytes.end),
+                }
             },
         )
+    }
+
+    /// Says which revision this boot runs on.
+    pub fn set_revision(&mut self, revision: u32) {
+        self.room.revision = revision;
+    }
+
+    /// Forgets the word of a node that is no custodian here. Edits of the team file have no number, and may make it one again.
+    pub(crate) fn without_void_custody(&self, kind: TypeId, node: NodeId, ack: Ack) -> Ack {
+        Ack { custody: ack.custody.filter(|_| self.schema[kind].custodians().contains(node)), ..ack }
+    }
+
+    /// Where the custody of `node` starts, if its word holds under this node's settings.
+    fn custody_start(&self, no: RunNo, node: NodeId) -> Option<u64> {
+        let Custody { revision, observers, start } = self[no].ack(node).custody?;
+        (revision >= self.room.revision && observers.covers(self.awaited_observers(no))).then_some(start)
     }
 
     /// The custodians in reach that have not said that they are, if this node keeps some of a run for that.
     pub fn unheard_custodians(&self, no: RunNo) -> NodeSet {
         let others = (self.custodians(no) & self.teammates()) - self.out_of_reach();
-        let unheard: NodeSet = others.iter().filter(|node| self[no].ack(*node).custody.is_none()).collect();
+        let unheard: NodeSet = others.iter().filter(|node| self.custody_start(no, *node).is_none()).collect();
         let is_kept = || {
             let end = if self.is_carried(no) { self.kept(no) } else { self[no].end };
             !self.custodians(no).contains(self.me) && self.observed_end(no).max(self[no].pruned) < end
@@ -103,8 +126,15 @@ impl Store {
         }
     }
 
-    /// That note. Nobody keeps those bytes for `observer` any more, but an archive may have them.
-    pub fn once_observed(&self, no: RunNo, observer: NodeId) -> u64 {
+    /// How much of a run `node` is known not to keep for `observer`: that has had it, or it has reached the age of that node's `keep`.
+    /// An archive may have it all the same.
+    pub fn unkept_end(&self, no: RunNo, observer: NodeId, node: NodeId) -> u64 {
+        let retention = &self.schema[self[no].name.kind].retention;
+        let has_aged = retention.age(node).is_some_and(|age| Some(age) <= retention.age(self.me));
+        self.once_observed(no, observer).max(if has_aged { self.aged_end(no) } else { 0 })
+    }
+
+    fn once_observed(&self, no: RunNo, observer: NodeId) -> u64 {
         let note = table::load::<(NodeSet, u64)>(&self.log, &observed_key(no));
         note.filter(|(observers, _)| observers.contains(observer)).map_or(0, |(_, end)| end)
     }
@@ -117,8 +147,9 @@ impl Store {
             return observed;
         }
         let has_all = |start: u64| start <= observed || !self.held(no).overlaps(&(observed..start));
-        let acks = (self.custodians(no) & self.teammates()).iter().map(|node| self[no].ack(node));
-        acks.filter(|ack| ack.custody.is_some_and(has_all)).map(|ack| ack.to).fold(observed, u64::max)
+        let keeps = |node: &NodeId| self.custody_start(no, *node).is_some_and(has_all);
+        let custodians = (self.custodians(no) & self.teammates()).iter().filter(keeps);
+        custodians.map(|node| self[no].ack(node).to).fold(observed, u64::max)
     }
 }
 

@@ -44,6 +44,7 @@ use super::{Store, table};
 pub struct Room {
     transit: Option<Transit>,
     settings: gate::Settings,
+    revision: u32,
     obstacles: Obstacles,
     ages: retention::Ages,
     sweeps: BTreeMap<RunNo, Sweep>,

@@ -13,13 +13,13 @@ use std::collections::BTreeMap;
 
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
-use rille_wire::{Ack, RunName};
+use rille_wire::{Ack, Custody, RunName};
 
 use crate::{Run, Store, table};
 
 /// The [`ACKED`](table::ACKED) entry: each node's `to`, its [setbacks](Store::setbacks), and the rest of its `Ack`.
 /// The last fields have the nodes that spoke as guests, and each node's custody.
-type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>, Option<NodeSet>, Vec<Option<u64>>);
+type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>, Option<NodeSet>, Vec<Option<Custody>>);
 pub(super) type Setbacks = BTreeMap<NodeId, u64>;
 
 impl Run {
@@ -68,6 +68,7 @@ impl Store {
 
     /// Returns whether that is a change.
     pub fn set_ack(&mut self, no: RunNo, node: NodeId, ack: Ack) -> bool {
+        let ack = self.without_void_custody(self[no].name.kind, node, ack);
         let changed = std::mem::replace(&mut self.runs.get_mut(no).acks[node.index()], ack) != ack;
         if changed {
             self.runs.unsaved_acks.insert(no);
@@ -181,13 +182,15 @@ impl Store {
     /// with a start counts as a guest's if its node began as that.
     pub(crate) fn load_acks(&self, no: RunNo, run: &mut Run) {
         let (acked, _, starts, as_guests, custodies) = self.saved_acks(no);
+        let kind = run.name.kind;
         for (index, (ack, to)) in run.acks.iter_mut().zip(acked).enumerate() {
             let unknown = (if to == u64::MAX { 0 } else { to }, false);
             let (from, is_rooted) = starts.get(index).copied().unwrap_or(unknown);
             let node = NodeId(index as u8);
             let may_have_carried = from > 0 && self.schema.team.roles.guests().contains(node);
             let as_guest = as_guests.map_or(may_have_carried, |nodes| nodes.contains(node));
-            *ack = Ack { from, to, is_rooted, as_guest, custody: custodies.get(index).copied().flatten() };
+            let custody = custodies.get(index).copied().flatten();
+            *ack = self.without_void_custody(kind, node, Ack { from, to, is_rooted, as_guest, custody });
         }
     }
 

@@ -12,8 +12,8 @@ use super::nodes::{put_nodes, take_node, take_nodes};
 use super::said::Said;
 use super::tag::{self, ItemKind};
 use super::{
-    Ack, Boots, BulletinItem, Echo, Feedback, GivenUp, Introduction, Label, Mix, ParityItem, Part, PastItem,
-    Probe, RecallItem, Schedule, Summary, ValueItem, WantList,
+    Ack, Boots, BulletinItem, Custody, Echo, Feedback, GivenUp, Introduction, Label, Mix, ParityItem, Part,
+    PastItem, Probe, RecallItem, Schedule, Summary, ValueItem, WantList,
 };
 use crate::codec::{Put, Take};
 
@@ -244,12 +244,15 @@ impl<'a> Item<'a> {
                 out.push(ItemKind::Hearsay.tag(&[is_writer, has_start, ack.is_rooted, *setbacks > 0]));
                 out.push(node.0 | u8::from(*asks) << 7);
                 run.encode(out, said);
-                let custody = (ack.custody.is_some(), ack.custody.unwrap_or(0));
-                let numbers = [(!is_writer, ack.to), (has_start, start), custody, (*setbacks > 0, *setbacks)];
+                let numbers = [(!is_writer, ack.to), (has_start, start)];
                 numbers
                     .iter()
                     .filter(|(is_told, _)| *is_told)
                     .for_each(|(_, number)| out.put_varint(*number));
+                ack.custody.iter().for_each(|custody| custody.encode(out));
+                if *setbacks > 0 {
+                    out.put_varint(*setbacks);
+                }
             }
             Self::Hearing { shares, hops } => {
                 out.push(ItemKind::Hearing.tag(&[]));
@@ -425,7 +428,7 @@ impl<'a> Item<'a> {
                         let to = if flags[0] { u64::MAX } else { take_offset(input)? };
                         let start =
                             if flags[1] { input.varint().filter(|start| start >> 2 <= to)? } else { 0 };
-                        let custody = if start & 2 == 0 { None } else { Some(take_offset(input)?) };
+                        let custody = if start & 2 == 0 { None } else { Some(Custody::decode(input)?) };
                         Ack { from: start >> 2, to, is_rooted: flags[2], as_guest: start & 1 == 1, custody }
                     },
                     setbacks: if flags[3] { take_offset(input)? } else { 0 },

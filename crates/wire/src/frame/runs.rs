@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rille_types::NodeSet;
+use serde::{Deserialize, Serialize};
 
 use super::fields::{MOST_OFFSET, take_offset};
 use super::label::Label;
@@ -51,8 +52,36 @@ pub struct Ack {
     pub is_rooted: bool,
     /// It took itself for a relay or an observer, which may pass bytes that it has never had, and drop those that it has.
     pub as_guest: bool,
-    /// As a custodian, it holds all from here up to `to` that the type's observers lack, and keeps that for them.
-    pub custody: Option<u64>,
+    pub custody: Option<Custody>,
+}
+
+/// A custodian's word that it holds all from `start` to the end of its acknowledgement that `observers` lack, and keeps that for them.
+///
+/// Of two, the greater is for later settings, or else promises less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Custody {
+    /// That of its settings. A later one may end its duty.
+    pub revision: u32,
+    pub observers: NodeSet,
+    pub start: u64,
+}
+
+impl Custody {
+    /// The settings that it was given under.
+    pub fn terms(self) -> (u32, NodeSet) {
+        (self.revision, self.observers)
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.put_varint(self.revision.into());
+        put_nodes(out, self.observers);
+        out.put_varint(self.start);
+    }
+
+    pub(super) fn decode(input: &mut Take) -> Option<Self> {
+        let revision = input.varint()?.try_into().ok()?;
+        Some(Self { revision, observers: take_nodes(input)?, start: take_offset(input)? })
+    }
 }
 
 impl Ack {
@@ -93,13 +122,13 @@ impl Summary {
             (PRUNED, pruned),
             (LIMITED, self.limit.map_or(0, |limit| limit + 1)),
             (SKIPPED, self.ack.from),
-            (CUSTODY, self.ack.custody.map_or(0, |start| start + 1)),
         ];
         let rare = || rare.iter().filter(|(_, value)| *value > 0);
         let flags = rare().map(|(flag, _)| flag).sum::<u8>()
             + ASKS * u8::from(!self.ask.is_empty())
             + GUEST * u8::from(self.ack.as_guest)
-            + CARRIER * u8::from(self.as_carrier);
+            + CARRIER * u8::from(self.as_carrier)
+            + CUSTODY * u8::from(self.ack.custody.is_some());
         out.push(ItemKind::Summary.tag(&[
             self.ack.is_rooted,
             self.extent.is_some(),
@@ -114,6 +143,7 @@ impl Summary {
                 put_nodes(out, self.ask);
             }
             rare().for_each(|(_, value)| out.put_varint(*value));
+            self.ack.custody.iter().for_each(|custody| custody.encode(out));
         }
         if let Some(Extent { end, .. }) = self.extent {
             out.put_varint(end - self.prefix);
@@ -145,7 +175,7 @@ impl Summary {
             to,
             is_rooted,
             as_guest: flags & GUEST != 0,
-            custody: rare(CUSTODY)?.checked_sub(1),
+            custody: if flags & CUSTODY == 0 { None } else { Some(Custody::decode(input)?) },
         };
         let extent =
             if has_extent { Some(Extent { end: prefix + take_offset(input)?, pruned }) } else { None };
@@ -274,7 +304,11 @@ mod tests {
                 to: durable,
                 is_rooted: rng.random(),
                 as_guest: rng.random(),
-                custody: rng.random_bool(0.2).then_some(durable / 2),
+                custody: rng.random_bool(0.2).then_some(Custody {
+                    revision: 300,
+                    observers: ask,
+                    start: durable / 2,
+                }),
             },
             ask,
             extent,

@@ -182,3 +182,30 @@ fn a_far_custodian_relieves_a_node_of_its_own_records_and_of_others_through_loss
         assert_eq!(held, [COUNT + usize::from(is_restored), 0, 0, 0], "{writer}, {is_restored}");
     }
 }
+
+#[test]
+fn a_custodians_word_does_not_outlive_its_duty() {
+    for step in [0, 1] {
+        let mut team = with_absent_observer(&[Voter, Member, Member]);
+        team.cut = vec![(1, 2), (2, 1)];
+        for custodian in [1, 2, 1] {
+            let is_first = stored(&team, 2, ALL) == 0;
+            name_custodians(&mut team, &[custodian]);
+            team.revision += step;
+            (0..4).for_each(|node| team.restart(node));
+            if is_first {
+                write_records(&mut team, 0);
+                continue;
+            }
+            // The second time, node 2 has yet to hear from anybody.
+            team.in_range[2] = custodian == 2;
+            team.run(30);
+            (0..3).for_each(|node| team.prune(node));
+            assert_eq!([0, 1, 2].map(|node| stored(&team, node, ALL)), [0, 0, COUNT], "{step}, n{custodian}");
+        }
+        team.group(&[0, 1, 2]);
+        team.run(30);
+        (0..3).for_each(|node| team.prune(node));
+        assert_eq!(pass(&mut team, 60), (COUNT, 0), "{step}");
+    }
+}
