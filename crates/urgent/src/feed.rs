@@ -18,6 +18,7 @@ use rille_wire::{Coding, Record, RecordId, ShortKey};
 use super::bases::Bases;
 use super::holdings::{FeedAck, Focus, NEAR_TIME, Tellings};
 use super::lineage::predecessor;
+use super::orphans::Orphans;
 use super::past::PATIENCE;
 use super::sweep::Sweeper;
 use super::{DEADLINE, EarlierBoots, LAST_CALL, coding};
@@ -95,6 +96,7 @@ pub struct Feed {
     /// Who knows what this node has.
     pub told: Tellings,
     pub focus: Focus,
+    pub orphans: Orphans,
     /// For each link: what was sent on it until then had arrived or been lost when its node last spoke.
     pub covers: PerLink<Time>,
     /// For each link, when a part was last sent on it.
@@ -217,6 +219,7 @@ impl Feed {
             acks: vec![FeedAck::default(); team_size],
             told: Tellings::default(),
             focus: Focus::default(),
+            orphans: Orphans::default(),
             covers: PerLink::filled(&schema.team, Time::ZERO),
             sent: PerLink::filled(&schema.team, Time::ZERO),
             relayed: BTreeMap::new(),
@@ -595,6 +598,17 @@ impl Feed {
         if let Some(seq) = dropped.filter(|seq| self.is_latest && self.has(*seq)) {
             self.done.remove(seq..seq + 1);
             self.focus.note(seq);
+            self.note_change();
+        }
+    }
+
+    /// Stops acknowledging those of some parts that are not here.
+    pub fn need_again(&mut self, parts: Range<u64>) {
+        let held = self.parts.range(self.position(parts.start)..self.position(parts.end));
+        let held: RangeSet<_> = held.map(|part| part.seq..part.seq + 1).collect();
+        for missing in held.gaps(&parts) {
+            self.focus.note(missing.start);
+            self.done.remove(missing);
             self.note_change();
         }
     }

@@ -6,6 +6,7 @@
 //!   send, with itself and the nodes that it has been told of. The records follow a gap only when those include a later boot of their
 //!   origin, and every voter and member. A timeout would lose those before them whenever a holder is out of range.
 //!   The same goes for [undated](super::undated) records.
+//! - A node that holds [orphans](super::orphans) says that they are alive.
 //! - While a demoted node hands over, neighbours say how far its records have [spread](super::confirm).
 //!
 //! All of it rides in frames that leave anyway. Nothing is acknowledged: a question is repeated while it is open.
@@ -82,9 +83,10 @@ impl Urgent {
 
     fn begin_rounds(&mut self, now: Time, store: &Store, links: &Links) {
         if now >= self.inquiries.holes_at {
+            let orphans = self.orphan_items(now, links);
             let holes = self.holes(now, links).map(|name| (name, 0)).chain(self.undated_questions());
             let holes = holes.map(|(name, hops)| PastItem::Hole(name, hops));
-            let items = holes.chain(self.handover_items(now, links)).collect();
+            let items = holes.chain(self.handover_items(now, links)).chain(orphans).collect();
             self.inquiries.holes_at = now + self.inquire(links, items).max(HOLE_PAUSE);
         }
         let last = self.inquiries.dates_asked_at;
@@ -145,6 +147,13 @@ impl Urgent {
                 self.dating.learn(boot, date.then(self.dating.of_session(from, session)));
             }
             PastItem::Clock(_) => {}
+            PastItem::Alive { feed, start, end } => {
+                if let Some(FeedName { kind, origin, boot }) = ours(feed)
+                    && let Ok(index) = self.find_feed(kind, origin, boot)
+                {
+                    self.feeds[index].take_alive(now, start..end);
+                }
+            }
             PastItem::Handover(state) => self.take_handover(now, links, from, state),
             PastItem::Hole(feed, hops) => {
                 ours(feed).into_iter().for_each(|feed| self.undated_records.pass_on(now, feed, hops));

@@ -203,7 +203,9 @@ impl Urgent {
         let (_, oldest) = *owed.part.get_or_insert((feed.boot, newest));
         // An older acknowledgement may be of the node's last boot.
         let mut covers = feed.covers.to(&self.schema.team, node);
-        covers.any(|at| *at >= session.opened_at) && has_version(now, feed, node, oldest, newest)
+        covers.any(|at| *at >= session.opened_at)
+            && !feed.is_untold_orphan(links, newest, session.opened_at.max(session.heard_since))
+            && has_version(now, feed, node, oldest, newest)
     }
 }
 

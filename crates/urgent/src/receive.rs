@@ -106,8 +106,8 @@ impl Urgent {
         }
         // Older versions of a key are of no use once this one is whole, and not before.
         if !feed.is_latest || feed.record_at(part.first()).is_some() {
-            feed.bury(0..part.dead_before);
-            feed.bury(part.dead_from..part.first());
+            feed.take_dead(now, 0..part.dead_before);
+            feed.take_dead(now, part.dead_from..part.first());
         }
         let whole = is_new.then(|| assemble(feed, part.first())).flatten();
         let word = match is_first_hand {

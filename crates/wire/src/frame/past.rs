@@ -2,6 +2,7 @@
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
+use super::fields::{put_range, take_range};
 use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
@@ -31,6 +32,12 @@ pub enum PastItem {
     AskDate(BootId, u8),
     Handover(HandoverState),
     Clock(ClockState),
+    /// The sender holds these parts of values, which have been called dead, and no successor of them.
+    Alive {
+        feed: FeedName,
+        start: u64,
+        end: u64,
+    },
 }
 
 /// How far the lasting records have spread that a demoted `node` had under a roster.
@@ -100,6 +107,11 @@ impl PastItem {
                 feed.encode(out);
                 out.push(hops);
             }
+            Self::Alive { feed, start, end } => {
+                out.push(ItemKind::Alive.tag(&[]));
+                feed.encode(out);
+                put_range(out, 0, &(start..end));
+            }
             Self::AskDate(boot, hops) => {
                 out.push(ItemKind::AskDate.tag(&[]));
                 out.extend(boot.0);
@@ -133,6 +145,10 @@ impl PastItem {
                 nodes: take_nodes(input)?,
             },
             ItemKind::Hole => Self::Hole(FeedName::decode(input)?, input.byte()?),
+            ItemKind::Alive => {
+                let (feed, parts) = (FeedName::decode(input)?, take_range(input, 0)?);
+                Self::Alive { feed, start: parts.start, end: parts.end }
+            }
             _ => Self::AskDate(input.boot()?, input.byte()?),
         })
     }

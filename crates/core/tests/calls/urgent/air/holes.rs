@@ -115,3 +115,32 @@ fn a_value_that_a_restored_node_has_confirmed_outlasts_its_writers_disk() {
         }
     }
 }
+
+#[test]
+fn a_confirmed_value_spreads_although_it_has_been_called_dead_for_a_successor_that_is_lost() {
+    for (hearers, is_wiped, bytes) in
+        [(&[2, 3][..], false, 20), (&[2, 3], true, 2000), (&[1, 2, 3], true, 20)]
+    {
+        let (mut team, kind) = team(4, true, Policy::Latest, 3600);
+        team.group(&[0, 1]);
+        let names: Vec<_> = (0..12).map(|key| format!("hatch {key}")).collect();
+        names.iter().for_each(|key| confirm(&mut team, kind, key, &noise(0, bytes)));
+        team.group(&[]);
+        names.iter().for_each(|key| drop(team.write(0, kind, key, b"shut")));
+        team.run(5);
+        team.call_write(0, kind, &[("mast", b"up")]).unwrap();
+        play(&mut team, 2000, |from, to, _| from == 0 && hearers.contains(&to));
+        assert_eq!(keys(&mut team, 3, kind), ["mast"]);
+        team.group(&[1, 2, 3]);
+        if is_wiped {
+            team.replace_disk(0, SimDisk::new(9));
+            team.in_range[0] = true;
+        }
+        team.line_up();
+        team.run(30);
+        for node in usize::from(!is_wiped)..4 {
+            assert_eq!(keys(&mut team, node, kind).len(), 13, "n{node}, {hearers:?}, {is_wiped}");
+            assert!(team.read(node, kind, Keys::One("mast".into())).in_step, "n{node}");
+        }
+    }
+}
