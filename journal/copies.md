@@ -32,10 +32,11 @@ A doubt still closes with any neighbour's answer, an emptied one's too. That tak
 ## Values that are called dead
 
 A part says which before it are dead, and its listener acknowledges those without having their successors. A holder of the old value then never sent it.
-No present item could carry the cure, so `Alive` is new (`urgent/orphans`). Three other designs were thought through, and not built:
+No present item could carry the cure, so `Fate` is new (`urgent/orphans`). Three other designs were thought through, and not built:
 
 - Acting on "dead" only when nothing else is missing. Behind a relay a busy feed is never whole, so its islands would grow until they expire.
 - Acknowledging only held parts once the writer is away. Every outage would have neighbours send all values again.
 - Sending such a value a few times blindly. Nothing would show that it has arrived.
 
-A holder that never hears its value called dead says nothing. That takes a part which was sent again after the rewrite, and which the holder had from before it.
+At first only holders spoke. But one that had the later part from before the rewrite never hears its value called dead, so listeners now say what they have missed, three times to each neighbour.
+Until that has gone round, which takes a few seconds, such a listener can say `in_step` without the value.

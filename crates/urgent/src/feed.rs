@@ -415,9 +415,14 @@ impl Feed {
         }
     }
 
+    /// Those of some parts that have neither arrived nor died.
+    pub fn holes<'a>(&'a self, parts: &'a Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.done.gaps(parts)
+    }
+
     /// Notes that those of some parts that have not arrived are dead.
     pub fn fill_holes(&mut self, parts: Range<u64>) {
-        for hole in self.done.gaps(&parts).collect::<Vec<_>>() {
+        for hole in self.holes(&parts).collect::<Vec<_>>() {
             self.bury(hole);
         }
     }

@@ -6,7 +6,7 @@
 //!   send, with itself and the nodes that it has been told of. The records follow a gap only when those include a later boot of their
 //!   origin, and every voter and member. A timeout would lose those before them whenever a holder is out of range.
 //!   The same goes for [undated](super::undated) records.
-//! - A node that holds [orphans](super::orphans) says that they are alive.
+//! - Neighbours find the [orphans](super::orphans) among a departed writer's values.
 //! - While a demoted node hands over, neighbours say how far its records have [spread](super::confirm).
 //!
 //! All of it rides in frames that leave anyway. Nothing is acknowledged: a question is repeated while it is open.
@@ -147,11 +147,11 @@ impl Urgent {
                 self.dating.learn(boot, date.then(self.dating.of_session(from, session)));
             }
             PastItem::Clock(_) => {}
-            PastItem::Alive { feed, start, end } => {
+            PastItem::Fate { feed, start, end, is_alive } => {
                 if let Some(FeedName { kind, origin, boot }) = ours(feed)
                     && let Ok(index) = self.find_feed(kind, origin, boot)
                 {
-                    self.feeds[index].take_alive(now, start..end);
+                    self.feeds[index].take_fate(now, start..end, is_alive);
                 }
             }
             PastItem::Handover(state) => self.take_handover(now, links, from, state),

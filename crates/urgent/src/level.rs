@@ -204,7 +204,7 @@ impl Urgent {
         // An older acknowledgement may be of the node's last boot.
         let mut covers = feed.covers.to(&self.schema.team, node);
         covers.any(|at| *at >= session.opened_at)
-            && !feed.is_untold_orphan(links, newest, session.opened_at.max(session.heard_since))
+            && !feed.is_untold_orphan(links, newest, node)
             && has_version(now, feed, node, oldest, newest)
     }
 }

@@ -1,7 +1,8 @@
 //! Passes on a lasting value that has been called dead, and whose successor has not come: an *orphan*.
 //!
 //! Parts say which before them are dead, and not what has replaced those. A listener acknowledges them, and may never get the
-//! successor once the writer has left. So a node that holds an orphan says that it is alive, and neighbours need it again.
+//! successor once the writer has left. So it tells its neighbours which parts it has taken for dead without having had them.
+//! A node that holds one says that it is alive, and its neighbours need it again.
 //!
 //! Invariant: only a later version of its own key, or its expiry, ends the relaying of a lasting value.
 
@@ -9,60 +10,107 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 use rille_link::Links;
-use rille_types::Time;
+use rille_types::{NodeId, Time};
 use rille_wire::{FeedName, PastItem};
 
 use super::Urgent;
 use super::feed::Feed;
 use super::past::PATIENCE;
 
-/// The ranges of one feed that a round of [inquiries](super::inquiries) names.
+/// The most ranges that a round of [inquiries](super::inquiries) calls alive, and dead.
 const ROUND_RANGES: usize = 4;
-/// A neighbour's acknowledgement of an orphan counts once all have been named to it so often.
+/// A neighbour is taken to have heard of all ranges once they have been named so often.
 const LAPS: usize = 3;
+/// Of more missed ranges, the newest are forgotten. Those are a busy key's, and soon replaced at every holder.
+const MOST_MISSED: usize = 1024;
 
 #[derive(Default)]
 pub struct Orphans {
     /// The orphans as of the last round, and the parts around held ones that have been called dead since.
     known: RangeSet<u64>,
     called_dead: RangeSet<u64>,
-    /// Where the next round goes on, and when the last laps began, oldest first.
-    next: u64,
-    laps: [Time; LAPS + 1],
+    known_turns: Turns,
     /// What neighbours have lately called alive, and until when nobody may call that dead.
     alive: RangeSet<u64>,
     alive_until: Time,
+    /// The parts that were taken for dead without having come, until their successors have. And when the last round found them.
+    missed: RangeSet<u64>,
+    missed_before: (RangeSet<u64>, Time),
+    missed_turns: Turns,
+}
+
+/// Goes round a set of ranges, a few at a time.
+#[derive(Default)]
+struct Turns {
+    next: u64,
+    taken_at: Time,
+    /// When the last laps began, oldest first.
+    laps: [Time; LAPS + 1],
+}
+
+impl Turns {
+    fn take(&mut self, now: Time, parts: &RangeSet<u64>) -> Vec<Range<u64>> {
+        self.taken_at = now;
+        if self.next == 0 || !parts.overlaps(&(self.next..u64::MAX)) {
+            self.laps.rotate_left(1);
+            (self.next, self.laps[LAPS]) = (0, now);
+        }
+        let named: Vec<_> = parts.overlapping(self.next..u64::MAX).take(ROUND_RANGES).cloned().collect();
+        self.next = named.last().map_or(0, |last| last.end);
+        named
+    }
+
+    fn have_reached(&self, links: &Links, neighbour: NodeId) -> bool {
+        let session = links.session(neighbour);
+        self.laps[0] >= session.opened_at.max(session.heard_since)
+    }
 }
 
 impl Feed {
-    /// Takes a sender's word that some parts are dead.
+    /// Takes the word of a part's sender that others are dead.
     pub(super) fn take_dead(&mut self, now: Time, dead: Range<u64>) {
         if !self.has_lasting_holes() || dead.is_empty() {
             return self.bury(dead);
         }
-        if self.position(dead.start) < self.position(dead.end) {
-            self.orphans.called_dead.insert(dead.clone());
-        }
+        self.note_called_dead(dead.clone());
         if now >= self.orphans.alive_until {
             self.orphans.alive.clear();
         }
-        self.orphans.alive.gaps(&dead).collect::<Vec<_>>().into_iter().for_each(|dead| self.bury(dead));
-    }
-
-    /// Takes a neighbour's word that it holds them as orphans. They will be orphans here too.
-    pub(super) fn take_alive(&mut self, now: Time, parts: Range<u64>) {
-        if self.has_lasting_holes() && !self.is_own {
-            self.orphans.alive.insert(parts.clone());
-            self.orphans.alive_until = now + PATIENCE * 2;
-            self.need_again(parts);
+        for dead in self.orphans.alive.gaps(&dead).collect::<Vec<_>>() {
+            // A feed of copies calls dead only what another one has.
+            let room =
+                if self.is_copied() { 0 } else { MOST_MISSED.saturating_sub(self.orphans.missed.len()) };
+            for missed in self.holes(&dead).take(room).collect::<Vec<_>>() {
+                self.orphans.missed.insert(missed);
+                self.orphans.missed_turns = Turns::default();
+            }
+            self.bury(dead);
         }
     }
 
-    /// Whether `first` starts an orphan that a neighbour which has been in range `since` may still take for dead.
-    pub(super) fn is_untold_orphan(&self, links: &Links, first: u64, since: Time) -> bool {
-        let Orphans { known, called_dead, alive, laps, .. } = &self.orphans;
+    /// Takes a neighbour's word about some parts: that it holds them as orphans, which they will be here too, or has missed them.
+    pub(super) fn take_fate(&mut self, now: Time, parts: Range<u64>, is_alive: bool) {
+        if !self.has_lasting_holes() || self.is_own {
+            return;
+        } else if !is_alive {
+            return self.note_called_dead(parts);
+        }
+        self.orphans.alive.insert(parts.clone());
+        self.orphans.alive_until = now + PATIENCE * 2;
+        self.need_again(parts);
+    }
+
+    fn note_called_dead(&mut self, parts: Range<u64>) {
+        if self.position(parts.start) < self.position(parts.end) {
+            self.orphans.called_dead.insert(parts);
+        }
+    }
+
+    /// Whether `first` starts an orphan that a neighbour may still take for dead.
+    pub(super) fn is_untold_orphan(&self, links: &Links, first: u64, neighbour: NodeId) -> bool {
+        let Orphans { known, called_dead, alive, known_turns, .. } = &self.orphans;
         [known, called_dead, alive].iter().any(|parts| parts.contains(&first))
-            && laps[0] < since
+            && !known_turns.have_reached(links, neighbour)
             && !self.has_writer_near(links)
     }
 
@@ -71,8 +119,8 @@ impl Feed {
         links.neighbours.contains(self.origin) && links.session(self.origin).boot == self.boot
     }
 
-    /// The next orphans in turn, of those whose successors have had a round's time to come.
-    fn orphans_in_turn(&mut self, now: Time, links: &Links) -> Vec<Range<u64>> {
+    /// The orphans whose successors have had a round's time to come.
+    fn due_orphans(&mut self, now: Time, links: &Links) -> RangeSet<u64> {
         let [before, called_dead] =
             [&mut self.orphans.known, &mut self.orphans.called_dead].map(std::mem::take);
         let suspects = &(&before | &called_dead) | &self.orphans.alive;
@@ -83,29 +131,52 @@ impl Feed {
         if now >= self.orphans.alive_until {
             self.orphans.alive.clear();
         }
-        let due = &before & &self.orphans.known;
-        if due.is_empty() || self.has_writer_near(links) {
-            return Vec::new();
+        if self.has_writer_near(links) { RangeSet::new() } else { &before & &self.orphans.known }
+    }
+
+    /// The missed parts, once nothing comes any more that could bring their successors.
+    fn due_missed(&mut self, now: Time, links: &Links) -> RangeSet<u64> {
+        let (is_near, is_whole) = (self.has_writer_near(links), self.frontier() == self.top());
+        let has_sent_all = is_near && links.session(self.origin).heard_at > self.updated + PATIENCE;
+        let Orphans { missed, missed_before: (before, found_at), missed_turns, .. } = &mut self.orphans;
+        if is_whole && (has_sent_all || self.youngest > found_at.0 as i64) {
+            before.iter().for_each(|parts| missed.remove(parts.clone()));
         }
-        let Orphans { next, laps, .. } = &mut self.orphans;
-        if *next == 0 || !due.overlaps(&(*next..u64::MAX)) {
-            laps.rotate_left(1);
-            (*next, laps[LAPS]) = (0, now);
+        if before != missed {
+            (*before, *found_at) = (missed.clone(), now);
         }
-        let named: Vec<_> = due.overlapping(*next..u64::MAX).take(ROUND_RANGES).cloned().collect();
-        *next = named.last().map_or(0, |last| last.end);
-        named
+        let is_due = !is_near
+            && now > self.updated + PATIENCE
+            && !links.neighbours.iter().all(|node| missed_turns.have_reached(links, node));
+        if is_due { missed.clone() } else { RangeSet::new() }
     }
 }
 
 impl Urgent {
     /// What a round of inquiries says of orphans.
     pub(super) fn orphan_items(&mut self, now: Time, links: &Links) -> Vec<PastItem> {
-        let items = |feed: &mut Feed| {
-            let name = FeedName { kind: feed.kind, origin: feed.origin, boot: feed.boot };
-            let item = move |Range { start, end }| PastItem::Alive { feed: name, start, end };
-            feed.orphans_in_turn(now, links).into_iter().map(item)
-        };
-        self.feeds.iter_mut().filter(|feed| feed.has_lasting_holes()).flat_map(items).collect()
+        let mut due = [Vec::new(), Vec::new()];
+        for (index, feed) in self.feeds.iter_mut().enumerate().filter(|(_, feed)| feed.has_lasting_holes()) {
+            let parts = [feed.due_missed(now, links), feed.due_orphans(now, links)];
+            let turns = [&feed.orphans.missed_turns, &feed.orphans.known_turns];
+            for (list, (parts, turns)) in due.iter_mut().zip(parts.into_iter().zip(turns)) {
+                list.extend((!parts.is_empty()).then_some((turns.taken_at, index, parts)));
+            }
+        }
+        // Other inquiries wait until a round has left, so one feed at a time has its turn.
+        let mut items = Vec::new();
+        for (list, is_alive) in due.into_iter().zip([false, true]) {
+            let Some((_, index, parts)) = list.into_iter().min_by_key(|(at, ..)| *at) else { continue };
+            let Feed { kind, origin, boot, ref mut orphans, .. } = self.feeds[index];
+            let turns = if is_alive { &mut orphans.known_turns } else { &mut orphans.missed_turns };
+            let item = |Range { start, end }| PastItem::Fate {
+                feed: FeedName { kind, origin, boot },
+                start,
+                end,
+                is_alive,
+            };
+            items.extend(turns.take(now, &parts).into_iter().map(item));
+        }
+        items
     }
 }

@@ -372,7 +372,7 @@ impl<'a> Item<'a> {
             ItemKind::Hole
             | ItemKind::Date
             | ItemKind::AskDate
-            | ItemKind::Alive
+            | ItemKind::Fate
             | ItemKind::Handover
             | ItemKind::ClockState => Self::Past(PastItem::decode(input, kind, flags[0])?),
             ItemKind::Summary => Self::Summary(Summary::decode(input, said, flags)?),

@@ -32,11 +32,12 @@ pub enum PastItem {
     AskDate(BootId, u8),
     Handover(HandoverState),
     Clock(ClockState),
-    /// The sender holds these parts of values, which have been called dead, and no successor of them.
-    Alive {
+    /// These parts of values have been called dead. The sender holds them and no successor, or else has never had them.
+    Fate {
         feed: FeedName,
         start: u64,
         end: u64,
+        is_alive: bool,
     },
 }
 
@@ -107,8 +108,8 @@ impl PastItem {
                 feed.encode(out);
                 out.push(hops);
             }
-            Self::Alive { feed, start, end } => {
-                out.push(ItemKind::Alive.tag(&[]));
+            Self::Fate { feed, start, end, is_alive } => {
+                out.push(ItemKind::Fate.tag(&[is_alive]));
                 feed.encode(out);
                 put_range(out, 0, &(start..end));
             }
@@ -145,9 +146,9 @@ impl PastItem {
                 nodes: take_nodes(input)?,
             },
             ItemKind::Hole => Self::Hole(FeedName::decode(input)?, input.byte()?),
-            ItemKind::Alive => {
+            ItemKind::Fate => {
                 let (feed, parts) = (FeedName::decode(input)?, take_range(input, 0)?);
-                Self::Alive { feed, start: parts.start, end: parts.end }
+                Self::Fate { feed, start: parts.start, end: parts.end, is_alive: flag }
             }
             _ => Self::AskDate(input.boot()?, input.byte()?),
         })

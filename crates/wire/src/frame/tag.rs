@@ -69,7 +69,7 @@ kinds! {
     AskDate = 0x6a, flags: 0;
     Handover = 0x6b, flags: 0;
     ClockState = 0x65, flags: 0;
-    Alive = 0x8c, flags: 0;
+    Fate = 0x8c, flags: 1;
     Forward = 0x6c, flags: 1;
     Symbol = 0x7b, flags: 0;
     Parity = 0x7c, flags: 1;

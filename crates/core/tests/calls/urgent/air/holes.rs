@@ -144,3 +144,25 @@ fn a_confirmed_value_spreads_although_it_has_been_called_dead_for_a_successor_th
         }
     }
 }
+
+#[test]
+fn a_value_spreads_although_only_its_listener_has_heard_it_called_dead() {
+    let (mut team, kind) = team(3, true, Policy::Latest, 3600);
+    team.group(&[0, 1]);
+    confirm(&mut team, kind, "hatch", b"open");
+    confirm(&mut team, kind, "mast", &noise(0, 900));
+    team.group(&[]);
+    team.write(0, kind, "hatch", &noise(1, 900));
+    team.run(5);
+    let (mut large_frames, end) = (0, team.now + Duration::from_secs(5));
+    while large_frames == 0 && team.now < end {
+        play(&mut team, STEP_MILLIS, |from, to, frame| {
+            large_frames += usize::from((from, to) == (0, 2) && frame.len() > 900);
+            from + to == 2 && large_frames < 2
+        });
+    }
+    assert_eq!(keys(&mut team, 2, kind), ["mast"]);
+    team.group(&[1, 2]);
+    team.run(30);
+    assert!(team.get(2, kind, "hatch").is_some(), "the confirmed value does not spread");
+}
