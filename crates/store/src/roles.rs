@@ -75,14 +75,16 @@ impl Store {
     fn take_up_role(&mut self, in_this_boot: Option<Role>) {
         let (role, before) = (self.role(), in_this_boot.or_else(|| table::load(&self.log, &[table::KEPT])));
         table::save(&mut self.log, &[table::KEPT], &role);
+        let runs: Vec<_> = self.runs().map(|(no, _)| no).filter(|no| self.has_records(*no)).collect();
+        // Up to format 6 a promotion left no note.
+        let is_unnoted = self.stored_format < 7 && self.schema.team.roles.guests().contains(self.me);
+        if !self.is_guest() && (is_unnoted || !matches!(before, Some(Role::Member | Role::Voter))) {
+            runs.iter().for_each(|no| self.note_arrears(*no));
+        }
         if before == Some(role) {
             return;
         }
-        let runs = self.runs().map(|(no, _)| no).filter(|no| self.has_records(*no));
-        for no in runs.collect::<Vec<_>>() {
-            if !self.is_guest() && !matches!(before, Some(Role::Member | Role::Voter)) {
-                self.note_arrears(no);
-            }
+        for no in runs {
             match role {
                 Role::Relay if before.is_some() => self.keep_for_readers(no),
                 Role::Relay => {}

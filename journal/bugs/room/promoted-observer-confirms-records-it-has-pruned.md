@@ -6,7 +6,7 @@
 
 **Cause.** An acknowledgement and a probe's answer cover pruned bytes, since a keeper prunes only what every keeper has had. A guest prunes and skips more.
 
-**Fix.** A promotion notes how far the node has passed each run. It confirms nothing from there on until it has fetched those bytes again or every keeper has them ([copies](../../copies.md)).
+**Fix.** A promotion, or the upgrade after one, notes how far the node has passed each run. It confirms nothing from there on until it has fetched those bytes again or every keeper has them ([copies](../../copies.md)).
 
 **Cost.** Such a node without room confirms nothing of the stream until the absent member is back.
 
