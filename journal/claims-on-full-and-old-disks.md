@@ -17,6 +17,8 @@ Ending or renewing all tasks took room in proportion to their number, three time
 I expected those to cure the 12 MiB disk, and they did not: it died in one run of two, with checkpoints of 5.9 MB each for a table of 1.5 MB. A rewrite was started only if twice the *old* files fitted beside the whole reserve, while appends could take everything.
 Now a rewrite needs twice the table, may use half of the reserve, and ends at once when spreading it would not fit.
 
+A snapshot is still as large as the table. One that was due on a disk without room for it failed the first commit of every boot, so it now waits. That of a new roster cannot.
+
 The first draft shrank the reserve for any rewrite. A program that takes whatever is freed then cut the poses that fit from over 30,000 to 20,000, which an old test caught. Checkpoints under 256 KiB now leave the reserve alone.
 
 ## Which missed boot voids an ending
@@ -31,8 +33,9 @@ A backup can bring an ending back after a later boot has confirmed the grant aga
 | Announce the boots that confirm an earlier grant | Built. No existing item says that, and a node's header is not passed on. |
 
 A confirmer has recovered, so every later recovery of its node has heard of its boot. A disk that recovered after its fault therefore never misses a confirmer from before it.
+A model's test of the first draft found a boot that had recovered with no replies, when its node reopened for a revision. Such a boot now passes a barrier first.
 The boot can be heard of before its announcement, so missed boots are saved while there are inherited endings. Endings that 0.8.0 saved keep the old rule, since its boots announced nothing.
 
 One case stays. An image is put back unnoticed, an ending is saved out of range, and after a sleep the node hears of a confirmer. That disk may itself be a backup from before the confirmer ran, and looks the same. It drops the ending, warns, and lists the task again.
 
-The search of endings now demands that a request which was saved after a recovery takes effect, and that `held` omits nothing after a wipe or a crash. It finds both the old rule and a confirmer that stays silent.
+The search of endings now demands that a request which was saved after a recovery takes effect, and that `held` omits nothing after a wipe or a crash. That showed one more mistake: a completion was called saved though the node had accepted an end of its grant, and did not list the task. The search finds both the old rule and a confirmer that stays silent.

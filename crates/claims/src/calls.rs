@@ -205,7 +205,10 @@ impl Claims {
             };
             match job.step(&self.tasks.get(task), &mut context) {
                 Step::Wait(Time::NEVER) => return,
-                Step::AwaitTurn => return self.calls.turns.wait(task, lane),
+                Step::AwaitTurn => {
+                    self.tasks.add(task);
+                    return self.calls.turns.wait(task, lane);
+                }
                 Step::AwaitRoster => {
                     self.woken |= !replace(&mut self.succession.is_awaited, true);
                     return;

@@ -93,6 +93,8 @@ pub struct Claims {
     /// The size of the last snapshot that was due, and of the messages that wait for the radio.
     pub(crate) snapshot_bytes: u64,
     pub(crate) unsent_bytes: u64,
+    /// The largest message that the host's disk can take.
+    pub(crate) largest_message: u64,
     pub(crate) views_before: BTreeMap<String, TaskView>,
     pub(crate) outputs: VecDeque<Output>,
     #[cfg(test)]
@@ -163,6 +165,7 @@ impl Claims {
             next_snapshot: Time::ZERO,
             snapshot_bytes: u64::MAX,
             unsent_bytes: 0,
+            largest_message: u64::MAX,
             views_before: BTreeMap::new(),
             outputs: VecDeque::new(),
             config,

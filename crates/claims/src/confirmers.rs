@@ -3,7 +3,7 @@
 //! Invariant: a boot confirms such a grant only once it has recovered, and a majority knows it for a *confirmer*.
 //!
 //! A disk that has missed a confirmer of its node may be an older backup, so it drops its [endings](crate::endings). One that has had a
-//! fault and has recovered knows every boot that had recovered before. So a boot from before that, which comes to light late, costs it nothing.
+//! fault and has recovered has heard of the boot of every earlier confirmer. So a boot from before that, which comes to light late, costs it nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -71,9 +71,12 @@ impl Claims {
         #[cfg(test)]
         let is_inherited = is_inherited && self.mistake != Some(crate::tests::Mistake::ConfirmUnannounced);
         if is_inherited && !self.confirmers.has(me, boot) {
-            if self.recovered {
+            // A boot that was vouched for has recovered with no replies, so a majority must first hear of it.
+            if self.recovered && (!self.is_vouched_for || self.barriers.has_passed(1)) {
                 self.confirmers.learn(me, boot);
                 self.fingerprint_barrier = self.barriers.request();
+            } else if self.recovered && !self.barriers.is_raised(1) {
+                self.barriers.request();
             }
             return false;
         }

@@ -174,10 +174,9 @@ impl Claims {
         for task in take(&mut self.endings.stirred) {
             let mut ending = self.endings_of(&task).flatten().next();
             // The grant may be long over, or a copy's.
-            if ending
-                .take_if(|it| self.endings.saved.get(&task) != Some(it) && !self.knows_own_grants())
-                .is_some()
-            {
+            let is_listed = self.knows_own_grants()
+                && self.tasks.get(&task).accepted_value().grant_of(self.config.me).is_some();
+            if ending.take_if(|it| self.endings.saved.get(&task) != Some(it) && !is_listed).is_some() {
                 self.endings.stir(&task);
             }
             if self.endings.saved.get(&task) != ending.as_ref() {

@@ -153,8 +153,16 @@ impl Claims {
         self.unsent_bytes = bytes;
     }
 
+    /// Takes the size of the largest message that the disk has room for. A larger snapshot waits, unless it begins a chain.
+    pub fn note_room(&mut self, bytes: u64) {
+        self.largest_message = bytes;
+    }
+
     /// Saves what has changed, and broadcasts what there is to say. `must_speak` sends even a bare header.
     pub(crate) fn speak(&mut self, must_speak: bool) {
+        if self.snapshot_at() <= self.now && self.tasks.said_bytes() > self.largest_message {
+            self.next_snapshot = self.now + SNAPSHOT_GAP;
+        }
         let is_winding_up = self.takes_part() || self.tasks.has_announcements();
         let (is_voter, is_relay) = (self.role() == Role::Voter, self.role() == Role::Relay && !is_winding_up);
         let is_due = self.snapshot_at() <= self.now || self.succession.just_entered && self.keeps_tasks();

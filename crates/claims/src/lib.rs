@@ -63,6 +63,7 @@ pub use claims::Claims;
 pub use closing::{Closed, MOST_CLOSED};
 pub use exchange::SNAPSHOT_SPACING;
 pub use fingerprint::Fingerprint;
+pub use notes::USUAL_ENTRY_BYTES;
 pub use recovery::Handover;
 pub use revision::Revision;
 pub use roll_call::Sighting;

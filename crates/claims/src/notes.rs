@@ -14,6 +14,9 @@ use crate::wire::decode;
 use crate::withdrawals::Withdrawal;
 use crate::{Claims, Output};
 
+/// The most that a task's entry has beside its name while no round is open, unless the task has been revoked.
+pub const USUAL_ENTRY_BYTES: usize = 48;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notes {
     ending: Option<Ending>,
@@ -27,7 +30,9 @@ pub type Apart = BTreeSet<String>;
 
 /// A task's entry.
 pub fn parse(value: &[u8]) -> Option<(Register, Notes)> {
-    decode(value).or_else(|| Some((decode(value)?, Notes::default())))
+    let (register, notes): (Register, _) =
+        decode(value).or_else(|| Some((decode(value)?, Notes::default())))?;
+    Some((register.unpacked(), notes))
 }
 
 impl Claims {
@@ -49,7 +54,7 @@ impl Claims {
 
     pub(crate) fn save_tasks(&mut self) {
         for task in self.tasks.take_unsaved() {
-            let (register, notes) = (self.tasks.get(&task), self.notes(&task));
+            let (register, notes) = (self.tasks.get(&task).packed(), self.notes(&task));
             let key = Key::Task(task);
             self.outputs.push_back(if notes == Notes::default() {
                 key.save(&register)

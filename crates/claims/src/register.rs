@@ -75,6 +75,20 @@ impl Register {
         news
     }
 
+    /// Its saved form, without what the chosen or the accepted proposal implies.
+    pub fn packed(mut self) -> Self {
+        let (accepted, chosen) = (self.accepted_ballot(), self.chosen_ballot());
+        self.promised.take_if(|it| Some(*it) == accepted);
+        self.accepted.take_if(|_| accepted == chosen);
+        self
+    }
+
+    pub fn unpacked(mut self) -> Self {
+        self.accepted = self.accepted.or_else(|| self.chosen.clone().map(|(proposal, _)| proposal));
+        self.promised = self.promised.or(self.accepted_ballot());
+        self
+    }
+
     pub fn accepted_ballot(&self) -> Option<Ballot> {
         self.accepted.as_ref().map(|proposal| proposal.ballot)
     }

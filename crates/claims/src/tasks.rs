@@ -11,6 +11,9 @@ use crate::register::{Ballot, Register};
 use crate::succession::ROSTER;
 use crate::wire::{Fact, Item};
 
+/// What a usual fact takes beside its task's name.
+const FACT_BYTES: usize = 24;
+
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Tasks {
     registers: BTreeMap<String, Register>,
@@ -96,9 +99,24 @@ impl Tasks {
         }
     }
 
+    /// About the size of what [`say_all`](Self::say_all) gives.
+    pub fn said_bytes(&self) -> u64 {
+        let bytes =
+            |(task, register): (&String, &Register)| register.facts().count() * (task.len() + FACT_BYTES);
+        self.registers.iter().map(bytes).sum::<usize>() as u64
+    }
+
     pub fn say_all(&self, items: &mut Vec<Item>) {
         for (task, register) in &self.registers {
             items.extend(register.facts().map(|fact| Item::Task(task.clone(), fact)));
+        }
+    }
+
+    /// Has a name saved before its first round, so that the host counts its room.
+    pub fn add(&mut self, task: &str) {
+        if !self.has(task) {
+            self.registers.insert(task.into(), Register::default());
+            self.unsaved.insert(task.into());
         }
     }
 

@@ -54,6 +54,8 @@ enum Move {
     /// That teammate loses its disk.
     WipeCloser,
     Restart,
+    /// In the same process, as for a revision. That needs no recovery.
+    Reopen,
     /// A new boot of the kernel, on hardware that a copy would have too.
     Reboot,
     Backup,
@@ -81,8 +83,9 @@ struct State {
     /// The request that the rover has called saved, unless a later move may have undone it.
     saved: Option<Request>,
     has_lost_disk: bool,
-    /// The rover has not recovered since then, and may not even know of the fault.
+    /// The rover has not recovered since then, or has requests from before it did. Those may be about a grant that is long over.
     is_behind: bool,
+    /// It has not recovered, and may not know of the fault.
     is_unaware: bool,
     /// A plain claim has had no answer, and stands until it is repeated.
     has_standing_claim: bool,
@@ -141,6 +144,7 @@ impl State {
             Trip(group) => world.trip(NodeSet::from_bits(group.into())).then_some(())?,
             Settle(group) => world.settle(NodeSet::from_bits(group.into())),
             Restart | Reboot | Wipe | Restore if *boots == 3 => return None,
+            Reopen => world.reopen(ROVER, None),
             Restart | Reboot => {
                 *boots += 1;
                 if step == Reboot {
@@ -158,8 +162,8 @@ impl State {
         }
         *is_revoked |= step == Revoke;
         *has_standing_claim |= was_claiming && matches!(step, Restart | Reboot | Wipe | Restore);
-        *is_behind &= !world.claims(ROVER).has_caught_up();
-        *is_unaware &= *is_behind;
+        *is_unaware &= !world.claims(ROVER).has_caught_up();
+        *is_behind &= !(world.claims(ROVER).has_caught_up() && world.claims(ROVER).pending().is_empty());
         let pending = world.claims(ROVER).pending();
         let is_claiming = pending.iter().any(|it| it.request.is_claim());
         // A withdrawal comes first, and stands for no request.
@@ -305,8 +309,8 @@ fn rebooted_relay(depth: usize) -> Model {
 }
 
 /// Of four nodes, only the last knows of a boot of the rover's lost disk. The rover has since recovered, and holds the task.
-fn earlier_fault(trips: usize, depth: usize) -> Model {
-    let lost_boot = [vec![Restart], vec![Trip(0b1001); trips], vec![Wipe, Settle(0b0111)]].concat();
+fn earlier_fault(start: Move, depth: usize) -> Model {
+    let lost_boot = [start, Trip(0b1001), Trip(0b1001), Wipe, Settle(0b0111)];
     let opening = [&[Claim, Settle(0b1111)], &lost_boot[..], &[Claim, Settle(0b0111)]].concat();
     let moves = vec![
         Claim,
@@ -396,7 +400,8 @@ fn endings_and_renewals_are_safe_and_are_not_lost() {
         renewal(3),
         change_of_role(5),
         rebooted_relay(3),
-        earlier_fault(2, 4),
+        earlier_fault(Restart, 4),
+        earlier_fault(Reopen, 3),
     ]);
 }
 
@@ -410,7 +415,8 @@ fn deep_endings_and_renewals() {
         renewal(depth),
         change_of_role(depth + 2),
         rebooted_relay(depth),
-        earlier_fault(2, depth + 1),
+        earlier_fault(Restart, depth + 1),
+        earlier_fault(Reopen, depth),
     ]);
 }
 
@@ -464,7 +470,7 @@ fn the_search_finds_each_mistake_in_endings_and_renewals() {
     assert_caught([
         (Mistake::EndAnyGrant, endings(&[Release, Backup], 4), "double grant"),
         (Mistake::KeepInheritedEndings, endings(&[Release, Backup, Wipe], 4), "double grant"),
-        (Mistake::AnyBootDropsEndings, earlier_fault(2, 2), "a saved request is lost"),
+        (Mistake::AnyBootDropsEndings, earlier_fault(Restart, 2), "a saved request is lost"),
         (Mistake::ConfirmUnannounced, endings(&[Release, Backup, Wipe], 4), "double grant"),
         (Mistake::RelayDropsEndings, change_of_role(6), "a saved request is lost"),
         (Mistake::EndNoRenewal, renewal(5), "a saved request is lost"),

@@ -7,7 +7,7 @@ use super::scripts::{A, B, C, call, claim, group};
 use super::world::World;
 use crate::saved::Key;
 use crate::wire::{Link, Message, decode, encode};
-use crate::{Change, Outcome, Request, notes};
+use crate::{Change, Outcome, Request, USUAL_ENTRY_BYTES, notes};
 
 const TASKS: usize = 600;
 /// Both lanes' rounds, each with a decision and a next step.
@@ -28,6 +28,7 @@ fn team_with_many_tasks() -> World {
     world.boot(A);
     world.settle(world.team());
     names().for_each(|task| world.ask(A, Request::Claim(task)));
+    assert!(names().all(|task| world.machine(A).disk.saved.contains_key(&encode(&Key::Task(task)))));
     world.settle_all(false);
     world
 }
@@ -48,6 +49,9 @@ fn endings_and_renewals_take_no_room_for_names_and_go_in_batches() {
             assert!(names().filter(is_open).count() < TASKS / 2);
             trips += 1;
         }
+        let is_usual =
+            |(key, value): (&Vec<u8>, &Vec<u8>)| key.len() < 250 || value.len() <= USUAL_ENTRY_BYTES;
+        assert!(world.machine(A).disk.saved.iter().all(is_usual));
         assert!(trips < 60, "{trips}");
         let Outcome::Mine(held) = call(world, A, Request::Mine) else { panic!("no list") };
         assert_eq!(held.len(), if completes { 0 } else { TASKS });
@@ -77,6 +81,23 @@ fn a_claim_does_not_wait_behind_saved_endings() {
     (0..5).for_each(|_| _ = world.trip(NodeSet::all(3)));
     assert_eq!(world.answers[A.index()], Some(Outcome::Granted { fence: 1 }));
     assert!(world.claims(A).pending().len() > TASKS / 2);
+}
+
+#[test]
+fn a_snapshot_waits_for_room_and_calls_do_not() {
+    let world = &mut team_with_many_tasks();
+    world.tell(A, |claims| claims.note_room(LARGEST_MESSAGE as u64));
+    let (stream, before) = ((A, 2), world.air().1);
+    world.ask(A, claim());
+    world.prune(B, stream, usize::MAX);
+    world.run(B);
+    (0..10).for_each(|_| _ = world.trip(world.team()));
+    assert_eq!(world.answers[A.index()], Some(Outcome::Granted { fence: 1 }));
+    assert!(world.air().1 < before + LARGEST_MESSAGE);
+    world.tell(A, |claims| claims.note_room(u64::MAX));
+    world.settle(world.team());
+    world.crash(C);
+    assert_eq!(call(world, B, claim()), Outcome::Refused { holder: A });
 }
 
 #[test]

@@ -272,6 +272,7 @@ impl Node {
     }
 
     pub(super) fn step_claims(&mut self, now: Time) {
+        self.claims.machine.note_room(self.store.largest_claims_message());
         self.claims.machine.tick(now);
         while let Some(output) = self.claims.machine.poll() {
             match output {

@@ -3,7 +3,7 @@
 //! A snapshot makes up for any of them, so a node keeps only the newest for absent teammates. And
 //! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
 
-use rille_claims::{Capacity, SNAPSHOT_SPACING};
+use rille_claims::{Capacity, SNAPSHOT_SPACING, USUAL_ENTRY_BYTES};
 use rille_log::{Log, RunNo};
 use rille_types::{NodeId, NodeSet};
 use rille_wire::intervals::Class;
@@ -23,7 +23,12 @@ pub fn most_room_of_tasks(Capacity { budget, disk }: Capacity) -> u64 {
 
 /// What the entries of the claims take, with their copies in the checkpoints.
 pub fn count_room_of_tasks(log: &Log) -> u64 {
-    table::tagged(log, table::CLAIMS).map(|(key, value)| Log::room_for_entry(key.len() + value.len())).sum()
+    table::tagged(log, table::CLAIMS).map(|(key, value)| room_of_entry(key, value)).sum()
+}
+
+/// A task is charged at once for what its renewal and its ending will add.
+fn room_of_entry(key: &[u8], value: &[u8]) -> u64 {
+    Log::room_for_entry(key.len() + value.len().max(USUAL_ENTRY_BYTES))
 }
 
 impl Store {
@@ -38,7 +43,7 @@ impl Store {
 
     /// Their checkpoints must be rewritten without the part of the reserve that is only for commits.
     fn disk_for_names(&self) -> u64 {
-        self.disk_bytes().saturating_sub(self.log.kept_reserve())
+        self.log.free_space().saturating_add(self.log.used()).saturating_sub(self.log.kept_reserve())
     }
 
     /// What the log has, and may still take.
@@ -74,10 +79,15 @@ impl Store {
         }
     }
 
+    /// A commit must fit in the disk's free space, or else in the reserve. A budget can be passed.
+    pub fn largest_claims_message(&self) -> u64 {
+        let free = self.log.free_space();
+        if self.log.is_disk_the_limit() { free.max(self.log.room().saturating_sub(free)) } else { u64::MAX }
+    }
+
     /// Sets or removes an entry of the claims.
     pub fn save_claims(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let room =
-            |value: Option<&[u8]>| value.map_or(0, |value| Log::room_for_entry(key.len() + value.len()));
+        let room = |value: Option<&[u8]>| value.map_or(0, |value| room_of_entry(key, value));
         let before = room(self.log.get(&table::key(table::CLAIMS, key)));
         match value {
             Some(value) => self.save_bytes(Section::Claims, key, value),
@@ -93,7 +103,7 @@ impl Store {
         let table = self.room.of_tasks;
         let fill_disk =
             table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_for_names()) });
-        if self.log.is_disk_the_limit() && self.is_full(Class::MissionCritical) && fill_disk {
+        if self.log.is_disk_the_limit() && fill_disk {
             return true;
         }
         let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
