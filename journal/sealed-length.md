@@ -25,11 +25,12 @@ The room beyond the length is still given back at once, by a truncation to the s
 | The tail, at a start and after a failed commit | It is synced next. The simulated disk showed a kill between the two calls, after which the next start synced the checkpoints first. A start now syncs the newest segment before all else. |
 | A checkpoint's failed try, the proof's file, the reserve | Each is synced next. A checkpoint has a twin, and the others hold no record. |
 | New segments, checkpoints, and the files beside the log | Written, synced, renamed, and the directory synced. |
-| Removed segments | A durable commit says so first. One that a power cut brings back is removed at the start. |
+| Removed segments | **I took these for safe,** since a durable commit says so first. A tester showed [a loss](bugs/log/power-cut-after-removal-loses-records-without-journal.md), and they are now emptied and synced. |
 | A file's bytes in `files/` | Only cut to nothing, once they are no longer wanted. |
 
 ## What is left
 
 - By reading, not shown: without a journal, a power cut *during* any call that changes a file's length can leave the length and the extents apart, for any program. Only a journal prevents that.
+- By the same cause as that loss, any file that another program deletes there is a danger for some seconds, and so is a segment that an export was the last to close. Rille cannot sync those. The manual asks for a journal.
 - `fast_commit`, where a plain program loses synced data too, is named in the manual.
 - One of 600 seeds of `long_lives_of_mixed_faults_never_lose_what_was_shown`, 150, takes a power cut for damage, and loses nothing. A simulated write error had left a single byte of a start's proof. No real write ends inside a sector, so this was not pursued.

@@ -14,7 +14,7 @@ So the node [destroyed its history](bugs/room/export-makes-node-prune-its-histor
 | Readers open each segment only to read it | Every export would miss what is pruned meanwhile, also on a node with room to spare. |
 | **The node empties a removed segment that a reader holds, but only while it is short of space** | Chosen. |
 
-Readers mark their segments with a shared `flock`, so the node pays the directory's sync only for those, and never empties a file that another program has linked or opened.
+Readers mark their segments with a shared `flock`, so a node with room leaves those whole. It never empties a file that has another link.
 Failing the reader was the first idea. But compaction removes young segments too, so nearly every slow export of a full node would fail. Instead:
 
 - An export keeps its view of what is held, and finds the bytes in a newer snapshot. What the node has pruned is a gap, and the exit status is 3.

@@ -41,6 +41,8 @@ pub fn check_order(
 pub fn check_sealed(disk: &dyn Disk, segment: &Segment) -> Result<(), OpenError> {
     let ends_elsewhere = || {
         let (file, mut bytes) = (disk.open(&segment.name.file()).ok()?, [0; 64]);
+        // A power cut can leave the name of one that has been removed and emptied.
+        file.size().ok().filter(|size| *size > 0)?;
         let last = u64::from(segment.size.checked_sub(1)?);
         BadBlocks::default().read(&*file, last, &mut bytes, OnError::Fail).ok()?;
         Some(bytes.iter().rposition(|byte| !is_blank(*byte)) != Some(0))

@@ -248,16 +248,20 @@ impl Disk for FsDisk {
         self.change(file, |path| fs::remove_file(path))
     }
 
-    fn reclaim(&self, file: &str) -> io::Result<()> {
-        let opened = self.change(file, |path| File::options().write(true).open(path));
-        self.remove(file)?;
-        // A snapshot that marks it from now on finds that it has gone, and starts over. One with another name is somebody's copy.
-        let opened = opened?;
-        if matches!(opened.try_lock(), Err(TryLockError::WouldBlock)) && opened.metadata()?.nlink() == 0 {
-            self.sync_names()?;
-            opened.set_len(0)?;
+    /// Without a journal, a file that is only removed goes on claiming its blocks on the disk for some seconds. If a new
+    /// segment takes them and the power fails, `e2fsck` may delete that.
+    fn reclaim(&self, names: &[String], is_needed: bool) {
+        let empty = |name: &String| {
+            let file = self.change(name, |path| File::options().write(true).open(path));
+            let file = self.remove(name).and(file).ok()?;
+            // A snapshot that marks it from now on finds that it has gone, and starts over. One with another name is somebody's copy.
+            let may_go = (is_needed || file.try_lock().is_ok()) && file.metadata().ok()?.nlink() == 0;
+            (may_go && file.set_len(0).is_ok()).then_some(file)
+        };
+        // With a journal, the first sync does the work of all.
+        for file in Vec::from_iter(names.iter().filter_map(empty)) {
+            in_turn(|| file.sync_data()).ok();
         }
-        Ok(())
     }
 
     fn sync_names(&self) -> io::Result<()> {

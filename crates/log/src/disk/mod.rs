@@ -29,9 +29,9 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// The same, and takes its room back from any [snapshot](DiskSnapshot) that has it open.
-    fn reclaim(&self, name: &str) -> io::Result<()> {
-        self.remove(name)
+    /// Removes files, and durably frees their room. One that a [snapshot](DiskSnapshot) has open keeps that, unless it `is_needed`.
+    fn reclaim(&self, names: &[String], _is_needed: bool) {
+        names.iter().for_each(|name| drop(self.remove(name)));
     }
     /// Makes every earlier create, rename and remove durable.
     fn sync_names(&self) -> io::Result<()>;

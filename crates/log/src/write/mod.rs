@@ -162,10 +162,8 @@ impl Writer {
     fn remove_segments(&self, plan: &mut Plan) {
         let disk = &*self.disk;
         let before = plan.removal.and_then(|_| disk.free_space().ok());
-        for name in &plan.removed {
-            if plan.removal.is_some() { disk.reclaim(&name.file()) } else { disk.remove(&name.file()) }.ok();
-            disk.remove(&name.index_file()).ok();
-        }
+        let names = Vec::from_iter(plan.removed.iter().flat_map(|name| [name.file(), name.index_file()]));
+        disk.reclaim(&names, plan.removal.is_some());
         let freed = before.and_then(|before| Some(disk.free_space().ok()?.saturating_sub(before)));
         plan.removal = plan.removal.zip(freed).map(|(removal, freed)| Removal { freed, ..removal });
     }
@@ -257,6 +255,7 @@ impl Writer {
     /// Takes the `room` at once. If others have filled the disk since the seal, the reserve's file is the tail.
     /// Its name is then durable, and its header is not yet.
     fn create_tail(&mut self, name: SegmentName, room: Range<u64>) -> io::Result<&mut TailFile> {
+        self.seal.iter_mut().for_each(Seal::sync_closed);
         let (disk, name) = (&*self.disk, &name.file());
         let (room_from, ahead) = (room.start.min(room.end), room.end);
         let mut file = disk.create(name)?;

@@ -36,6 +36,11 @@ impl Seal {
     pub(super) fn of(self, tail: Option<TailFile>) -> Self {
         Self { closed: tail.and_then(TailFile::close), ..self }
     }
+
+    /// Must come before another file takes the room that the sealed one has given back.
+    pub(super) fn sync_closed(&mut self) {
+        self.closed.take().map(|file| file.sync());
+    }
 }
 
 impl Writer {
@@ -49,7 +54,7 @@ impl Writer {
         let disk = &*self.disk.clone();
         let next_step = match seal.step {
             Step::WriteIndexes => {
-                seal.closed.take().map(|file| file.sync());
+                seal.sync_closed();
                 let indexes = plan.indexes.iter();
                 let written =
                     indexes.filter(|(name, bytes)| write_file(disk, &name.index_file(), bytes).is_ok());
