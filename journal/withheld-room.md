@@ -26,7 +26,7 @@ Segments that were removed while there was room stay with the reader, and count 
 ## For snapshots of the file system
 
 The log compares the free space before and after each removal. Bytes that free less than half are *withheld*, and count as room to come. So pruning runs at most one headroom ahead of the writes, with no timer.
-The figure is forgotten once the disk's share for the log has risen by half of it. Btrfs frees late even without a snapshot, and takes the same path.
+The figure is forgotten once the disk's share for the log has risen by half of it. Btrfs frees late even without a snapshot. I left that to the same path, and [a tester showed the cost](bugs/room/btrfs-stops-writes-without-snapshot.md). Such a removal now starts a `syncfs` on another thread.
 
 Two wrong designs, found by reasoning:
 

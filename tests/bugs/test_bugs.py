@@ -50,7 +50,7 @@ def variants(folder: str, label: str = "Variants") -> list[str]:
 
 
 def play(case: str, scratch: Path) -> None:
-    if "-btrfs-" in case and "btrfs" not in Path("/proc/filesystems").read_text():
+    if "btrfs" in case and "btrfs" not in Path("/proc/filesystems").read_text():
         pytest.skip("the kernel has no Btrfs")
     name, *options = case.split()
     environment = os.environ | {

@@ -18,6 +18,12 @@ pub struct Removal {
     pub freed: u64,
 }
 
+impl Removal {
+    pub fn is_withheld(self) -> bool {
+        self.freed < self.bytes / 2
+    }
+}
+
 #[derive(Default)]
 pub struct Withheld {
     /// Whether the caller is dropping data for want of the disk's free space.
@@ -39,8 +45,8 @@ impl Withheld {
     }
 
     /// A segment that is younger than a snapshot frees its room all the same, so that says nothing unless it was asked.
-    pub fn note(&mut self, Removal { bytes, freed }: Removal) {
-        if freed < bytes / 2 {
+    pub fn note(&mut self, removal @ Removal { bytes, .. }: Removal) {
+        if removal.is_withheld() {
             self.least_share =
                 if self.bytes == 0 { u64::MAX } else { self.least_share.saturating_sub(bytes) };
             (self.bytes, self.is_doubted) = (self.bytes + bytes, false);

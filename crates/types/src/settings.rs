@@ -29,10 +29,10 @@ pub struct TeamSettings {
     nodes: Vec<NodeTable>,
     #[serde(rename = "type")]
     types: Vec<TypeTable>,
-    /// The types in whose tables this revision or an earlier one has changed `keep`.
+    /// The types in whose tables this revision or an earlier one has changed a `keep` of `"always"`.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     changed_keep_of_types: BTreeSet<String>,
-    /// The same for the nodes' tables: each node with a type.
+    /// Each node with a type whose `keep` they have changed in that node's table, from any value.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     changed_keep_of_nodes: BTreeSet<(String, String)>,
 }
@@ -197,7 +197,9 @@ impl TeamSettings {
 
     /// These settings as an operator's edit of `old`, which says where `keep` has been changed.
     pub fn following(mut self, old: &Self) -> Self {
-        let is_changed = |table: &&TypeTable| old.find(&table.name).is_some_and(|it| it.keep != table.keep);
+        let is_changed = |table: &&TypeTable| {
+            old.find(&table.name).is_some_and(|it| it.keep == Some(Keep::Always) && it.keep != table.keep)
+        };
         let of_types = self.types.iter().filter(is_changed).map(|table| table.name.clone());
         self.changed_keep_of_types = of_types.chain(old.changed_keep_of_types.clone()).collect();
         let (before, after) = (old.keep_of_nodes(), self.keep_of_nodes());

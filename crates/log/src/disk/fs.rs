@@ -26,6 +26,7 @@ pub struct FsDisk {
     harmless: Vec<HarmlessChange>,
     harmless_above: Vec<u64>,
     lazy_syncs: OnceLock<SyncSender<LazySync>>,
+    frees: OnceLock<SyncSender<()>>,
 }
 
 /// A file whose contents are to be synced, and one whose times are.
@@ -121,6 +122,7 @@ impl FsDisk {
             harmless: Vec::new(),
             harmless_above: Vec::new(),
             lazy_syncs: OnceLock::new(),
+            frees: OnceLock::new(),
         })
     }
 
@@ -200,19 +202,18 @@ fn create_durably(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-/// Starts a thread that syncs the files it is sent, and ends with the sender. One pair can wait.
-fn start_lazy_syncs() -> SyncSender<LazySync> {
-    let (sender, files) = mpsc::sync_channel::<LazySync>(1);
-    let work = move || {
-        for (contents, times) in files {
-            File::open(contents).and_then(|file| in_turn(|| file.sync_data())).ok();
-            times.iter().try_for_each(|path| in_turn(|| File::open(path)?.sync_all())).ok();
-            std::thread::sleep(LAZY_SYNC_PAUSE);
-        }
-    };
+/// Starts a thread that does the jobs it is sent, and ends with the sender. One can wait.
+fn start_worker<T: Send + 'static>(name: &str, job: impl Fn(T) + Send + 'static) -> SyncSender<T> {
+    let (sender, jobs) = mpsc::sync_channel(1);
     // Without the thread, the kernel's write-back does the same later.
-    std::thread::Builder::new().name("lazy-sync".into()).spawn(work).ok();
+    std::thread::Builder::new().name(name.into()).spawn(move || jobs.into_iter().for_each(job)).ok();
     sender
+}
+
+fn sync_lazily((contents, times): LazySync) {
+    File::open(contents).and_then(|file| in_turn(|| file.sync_data())).ok();
+    times.iter().try_for_each(|path| in_turn(|| File::open(path)?.sync_all())).ok();
+    std::thread::sleep(LAZY_SYNC_PAUSE);
 }
 
 impl Disk for FsDisk {
@@ -264,6 +265,12 @@ impl Disk for FsDisk {
         }
     }
 
+    fn free_soon(&self) {
+        let path = self.directory.path.clone();
+        let sync = move |()| drop(File::open(&path).map(rustix::fs::syncfs));
+        self.frees.get_or_init(|| start_worker("free", sync)).try_send(()).ok();
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         in_turn(|| self.directory.file.sync_all())?;
         self.directory.check_name()
@@ -271,7 +278,10 @@ impl Disk for FsDisk {
 
     fn sync_soon(&self, contents: &str, times: Option<&str>) {
         let path = |file| self.directory.path.join(file);
-        self.lazy_syncs.get_or_init(start_lazy_syncs).try_send((path(contents), times.map(path))).ok();
+        self.lazy_syncs
+            .get_or_init(|| start_worker("lazy-sync", sync_lazily))
+            .try_send((path(contents), times.map(path)))
+            .ok();
     }
 
     fn times(&self, file: &str) -> io::Result<FileTimes> {

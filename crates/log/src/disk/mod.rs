@@ -33,6 +33,8 @@ pub trait Disk: Send + Sync {
     fn reclaim(&self, names: &[String], _is_needed: bool) {
         names.iter().for_each(|name| drop(self.remove(name)));
     }
+    /// Has the file system free the room of removed files now, on another thread. Btrfs would wait for up to 30 s.
+    fn free_soon(&self) {}
     /// Makes every earlier create, rename and remove durable.
     fn sync_names(&self) -> io::Result<()>;
     /// Has the contents of one file and the times of another synced on another thread, within about a second if the disk

@@ -166,6 +166,9 @@ impl Writer {
         disk.reclaim(&names, plan.removal.is_some());
         let freed = before.and_then(|before| Some(disk.free_space().ok()?.saturating_sub(before)));
         plan.removal = plan.removal.zip(freed).map(|(removal, freed)| Removal { freed, ..removal });
+        if plan.removal.is_some_and(Removal::is_withheld) {
+            disk.free_soon();
+        }
     }
 
     pub fn refresh_free(&mut self) {

@@ -122,7 +122,7 @@ impl Store {
             (self.log.withheld() > 0).then(|| {
                 format!(
                     "The file system has not freed {} bytes that this node has removed, so it keeps its other history: \
-                     delete any snapshot of that file system, and any hard links to the log.",
+                     if that lasts, delete any snapshot of that file system, and any hard links to the log.",
                     self.log.withheld()
                 )
             }),
