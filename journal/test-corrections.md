@@ -996,3 +996,10 @@ It now demands a refusal first, and the same as before once the directory has a 
 
 `team-is-changed-out-of-reach` writes an added type on nodes that may lack it, and took only `Invalid` for that refusal. A node that knows of a newer revision says `CatchingUp`, as the manual has it, and now does so from when that is chosen.
 The script takes that too, for that type alone. All that is saved is judged as before.
+
+## Open scenarios can fail
+
+An open scenario passed whatever it showed. It now fails on any fault but late records and those that its `# Shows:` lines name. A second model read the change.
+That brought up four more symptoms in three overloaded teams, which f13f1fa6 has too, and which those lines and the known issues now name: bulk that waits in `messages-95504770`,
+calls other than the change in `slow-change-after-disk-faults` (12 of 24 seeds, and 16 now), and unreplicated or refused warnings in `slow-claims-in-large-team` (refused in 7 of 24, and 10 now).
+The checker lists only 25 faults of each promise, so a new kind can still hide behind 25 of a known one.

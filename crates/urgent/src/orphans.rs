@@ -29,26 +29,26 @@ pub struct Orphans {
     /// The orphans as of the last round, and the parts around held ones that have been called dead since.
     known: RangeSet<u64>,
     called_dead: RangeSet<u64>,
-    known_turns: Turns,
+    known_turns: Rotation,
     /// What neighbours have lately called alive, and until when nobody may call that dead.
     alive: RangeSet<u64>,
     alive_until: Time,
     /// The parts that were taken for dead without having come, until their successors have. And when the last round found them.
     missed: RangeSet<u64>,
     missed_before: (RangeSet<u64>, Time),
-    missed_turns: Turns,
+    missed_turns: Rotation,
 }
 
 /// Goes round a set of ranges, a few at a time.
 #[derive(Default)]
-struct Turns {
+struct Rotation {
     next: u64,
     taken_at: Time,
     /// When the last laps began, oldest first.
     laps: [Time; LAPS + 1],
 }
 
-impl Turns {
+impl Rotation {
     fn take(&mut self, now: Time, parts: &RangeSet<u64>) -> Vec<Range<u64>> {
         self.taken_at = now;
         if self.next == 0 || !parts.overlaps(&(self.next..u64::MAX)) {
@@ -82,7 +82,7 @@ impl Feed {
                 if self.is_copied() { 0 } else { MOST_MISSED.saturating_sub(self.orphans.missed.len()) };
             for missed in self.holes(&dead).take(room).collect::<Vec<_>>() {
                 self.orphans.missed.insert(missed);
-                self.orphans.missed_turns = Turns::default();
+                self.orphans.missed_turns = Rotation::default();
             }
             self.bury(dead);
         }
