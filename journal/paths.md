@@ -21,6 +21,10 @@ A node that tries several learns only that it is heard again.
 So without a link, a frame takes the last path and one other in turn. After 10 s of silence it takes only one, as before. A try that would leave by the same route is left out, so a host with one address sends nothing more.
 With several addresses on a named interface and none listed, the source is drawn at random: a counter would fall in step with the round of peers.
 
+**A wrong guess:** that a node can always answer from the address that a frame came to. A model's test showed four cases that 0.8.0 passes, in which that address belongs to another device than the frame leaves by:
+a rover that joins a Wi-Fi beside its modem, idle or listed at that modem, and a cable under `rp_filter`. A source is now kept only if it is on the device of the host's route.
+A fifth came from taking an idle link for a proved one, so that no name was looked up for two minutes. So a host whose listed address is on another device than its route to a teammate answers from the host's choice, as before.
+
 ## An interface that works one way
 
 The teammate's copy on the faster interface always comes first, so the node goes back to it. A peer that goes to and fro now gets its frames on both, unless they have bulk.

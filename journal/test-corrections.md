@@ -1003,3 +1003,6 @@ An open scenario passed whatever it showed. It now fails on any fault but late r
 That brought up four more symptoms in three overloaded teams, which f13f1fa6 has too, and which those lines and the known issues now name: bulk that waits in `messages-95504770`,
 calls other than the change in `slow-change-after-disk-faults` (12 of 24 seeds, and 16 now), and unreplicated or refused warnings in `slow-claims-in-large-team` (refused in 7 of 24, and 10 now).
 The checker lists only 25 faults of each promise, so a new kind can still hide behind 25 of a known one.
+
+Seed 61 of the new focus `copies` came to show the open bug of `copies-64` once other changes had moved its frames. f13f1fa6 has that gap in the same team on another seed.
+It is now an open case, which allows a gap only at the last observer, so the loss that the seed was drawn for still fails it.

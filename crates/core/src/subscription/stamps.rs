@@ -84,16 +84,19 @@ pub fn renew(store: &Store, token: &mut Token, kinds: &[TypeId]) {
         pass_backup(store, token, kind);
         links::add(store, token, kind);
         // Those marks were not made in this incarnation, and must not pass for that later.
-        if strange_boots(store, token, kind) > 0 || has_travelled(store, token, kind) {
+        if strange_boots(store, token, kind) > 0 {
+            continue;
+        }
+        let stamp = Mark { seq: incarnation, version: links::of_this_boot(store, kind) };
+        if has_travelled(store, token, kind) {
+            // Or it would pass for one that has never left, once it is back on its first node.
+            token.0.entry((kind, store.me, STAMP)).or_insert(stamp);
             continue;
         }
         let is_unsafe =
             store.schema.is_bulk_latest(kind) && disk_of(store, token, kind) != (store.me, incarnation);
         token.0.retain(|&(of, _, boot), _| of != kind || !is_unsafe && boot != STAMP);
-        token.0.insert(
-            (kind, store.me, STAMP),
-            Mark { seq: incarnation, version: links::of_this_boot(store, kind) },
-        );
+        token.0.insert((kind, store.me, STAMP), stamp);
     }
 }
 

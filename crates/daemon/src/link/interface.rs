@@ -1,8 +1,9 @@
 //! One network interface of the transport, with its socket.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::task::{Context, Poll};
+use std::time::Duration;
 use std::{fs, io};
 
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
@@ -16,6 +17,8 @@ use crate::clock::Clock;
 
 /// More than are sent between two reads of the socket.
 const ECHOES_KEPT: usize = 256;
+/// How long an answer about the host's routes is believed.
+const ROUTES_KEPT: Duration = Duration::from_millis(100);
 
 pub struct Interface {
     /// Without a name, the host's routes choose.
@@ -28,6 +31,9 @@ pub struct Interface {
     /// The ends of frames that the host will loop back to us.
     echoes: VecDeque<[u8; 16]>,
     sources: Sources,
+    /// What [`leaves_from`](Self::leaves_from) has found, and until when that holds.
+    routes: BTreeMap<(IpAddr, SocketAddr), bool>,
+    routes_until: Time,
 }
 
 impl Interface {
@@ -40,6 +46,8 @@ impl Interface {
             outage: None,
             echoes: VecDeque::new(),
             sources: Sources::default(),
+            routes: BTreeMap::new(),
+            routes_until: Time::ZERO,
         }
     }
 
@@ -86,13 +94,28 @@ impl Interface {
         }
     }
 
-    /// The address from which a frame leaves for `to` if any will do, unless the host's choice is as good.
-    pub fn source_for(&self, route: &Route, to: SocketAddr) -> Option<IpAddr> {
-        let source = match route.is_unicast() {
-            true => self.sources.to_try(route.listed_address()),
-            false => self.sources.unshared(),
-        };
-        source.filter(|_| to.is_ipv4()).map(IpAddr::V4)
+    /// The address from which a frame leaves on `path`, unless the host's choice is as good.
+    pub fn source_for(&mut self, now: Time, route: &Route, path: Path) -> Option<IpAddr> {
+        let asked = path.source.filter(|source| self.leaves_from(now, route, *source, path.address));
+        asked.or_else(|| {
+            let source = match route.is_unicast() {
+                true => self.sources.to_try(route.listed_address()),
+                false => self.sources.unshared(),
+            };
+            source.filter(|_| path.address.is_ipv4()).map(IpAddr::V4)
+        })
+    }
+
+    /// Whether `source` belongs to the device by which frames leave for `to`. No answer would find its way back to another's.
+    fn leaves_from(&mut self, now: Time, route: &Route, source: IpAddr, to: SocketAddr) -> bool {
+        if now >= self.routes_until {
+            (self.routes, self.routes_until) = (BTreeMap::new(), now + ROUTES_KEPT);
+        }
+        let ask =
+            || self.host_source(route, to).is_some_and(|host| host == source || share_device(host, source));
+        let leaves = self.routes.get(&(source, to)).copied().unwrap_or_else(ask);
+        self.routes.insert((source, to), leaves);
+        leaves
     }
 
     /// The host's choice, if it has a route.
@@ -183,6 +206,17 @@ fn look_up(name: &str, route: &Route) -> Result<(u32, Vec<Ipv4Addr>), String> {
         let ipv4 = |address| if let IpAddr::V4(address) = address { Some(address) } else { None };
         Ok((index, addresses.into_iter().filter_map(ipv4).collect()))
     }
+}
+
+fn share_device(one: IpAddr, other: IpAddr) -> bool {
+    let all = Vec::from_iter(getifaddrs().into_iter().flatten());
+    let device = |address| {
+        let has_it = |entry: &&InterfaceAddress| {
+            entry.address.and_then(socket::ip_address).is_some_and(|it| it.ip() == address)
+        };
+        Vec::from_iter(all.iter().filter(has_it).filter_map(|entry| entry.interface_name.split(':').next()))
+    };
+    device(one).iter().any(|name| device(other).contains(name))
 }
 
 /// The bridge or bond of which an interface is a port. One whose master is a VRF works by itself.

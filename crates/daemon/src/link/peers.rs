@@ -15,7 +15,7 @@ use rille_types::{Address, Host, Time};
 use super::names::HostName;
 use super::route::Path;
 
-/// A peer that has been silent for this long is probably away, so each frame tries only one of its addresses.
+/// A peer that has been silent for this long is probably away, unless its link is idle, so each frame tries only one of its addresses.
 const SILENCE: Duration = Duration::from_secs(10);
 /// After this silence the interface on which it was last heard may have failed, which the host does not always know. Most of a
 /// record's deadline is then left for the others.
@@ -55,9 +55,10 @@ impl Peer {
 
     /// Keeps up with what its name stands for. Returns whether the name's problem has changed.
     pub fn follow_name(&mut self, now: Time) -> bool {
+        let is_lost = !self.is_linked || self.proved.is_none_or(|(_, heard)| now - heard >= SILENCE);
         let Some(name) = &mut self.name else { return false };
         let problem = name.problem();
-        if let Some(found) = name.poll(now, !self.is_linked) {
+        if let Some(found) = name.poll(now, is_lost) {
             self.listed = found;
         }
         name.problem() != problem
@@ -91,8 +92,9 @@ impl Peer {
     pub fn paths(&mut self, now: Time, interfaces: usize) -> Vec<Path> {
         self.turn = self.turn.wrapping_add(1);
         let mut paths = match self.proved {
-            Some((path, _)) if self.is_linked => vec![path],
-            Some((path, heard)) if now - heard < SILENCE => {
+            Some((path, heard)) if self.is_linked && now - heard < SILENCE => vec![path],
+            // An idle link counts as up through minutes of silence.
+            Some((path, heard)) if self.is_linked || now - heard < SILENCE => {
                 let others = self.other_paths(path, self.turn, interfaces).into_iter();
                 std::iter::once(path).chain(others.filter(|other| *other != path)).collect()
             }

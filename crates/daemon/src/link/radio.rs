@@ -130,7 +130,7 @@ impl Carrier for RadioLink {
         let mut used = Vec::<Path>::new();
         for mut path in route.paths(now, transmit.to, transmit.bytes.bulk > 0) {
             let interface = &mut self.interfaces[path.interface];
-            path.source = path.source.or_else(|| interface.source_for(route, path.address));
+            path.source = interface.source_for(now, route, path);
             // Most hosts have only one source for an address, so trying any is nothing new.
             let source = |path: Path| path.source.or_else(|| interface.host_source(route, path.address));
             if used.iter().any(|earlier| earlier.leads_like(path) && source(*earlier) == source(path)) {
