@@ -19,7 +19,8 @@ A node that tries several learns only that it is heard again.
 | **Answer the way that the frame came, from the address that it came to** | Chosen. The end that hears picks the path, and the other follows its answer. |
 
 So without a link, a frame takes the last path and one other in turn. After 10 s of silence it takes only one, as before. A try that would leave by the same route is left out, so a host with one address sends nothing more.
-With several addresses on a named interface and none listed, the source is drawn at random: a counter would fall in step with the round of peers.
+The copy from the host's choice leaves first, since a teammate follows the first that comes. With several addresses on a named interface and none listed, a further copy leaves from one that is drawn at random: a counter would fall in step with the round of peers.
+At first that took the place of the host's choice, and rovers then fought over a fallback address that their base lacked. An unlisted node never keeps to an IPv6 source, which stays for a while after its prefix has gone.
 
 **A wrong guess:** that a node can always answer from the address that a frame came to. A model's test showed four cases that 0.8.0 passes, in which that address belongs to another device than the frame leaves by:
 a rover that joins a Wi-Fi beside its modem, idle or listed at that modem, and a cable under `rp_filter`. A source is now kept only if it is on the device of the host's route.

@@ -130,7 +130,10 @@ impl Checker<'_> {
 
             // An index that opening had to make is not expected on the disk.
             if !segment.pages.is_empty() && !log.store.files.unwritten.contains_key(&name) {
-                let bytes = self.read(&name.index_file())?.unwrap_or_default();
+                let bytes = match self.read(&name.index_file()) {
+                    Err(OpenError::Io(error)) if is_reclaimed(&error) => continue,
+                    bytes => bytes?.unwrap_or_default(),
+                };
                 let from = |position| bytes.get(position as usize..).unwrap_or_default();
                 let damaged =
                     segment.pages.iter().filter(|page| page.verify(name.salt, from(page.position)).is_none());

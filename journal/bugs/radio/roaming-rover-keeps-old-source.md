@@ -9,4 +9,6 @@ An idle rover also missed its base's new address for 114 s.
 
 **Fix.** That source is used only on its own device. After 10 s of silence, other paths and names are tried on an idle link too.
 
-**Tests.** In `tests/bugs/fixed`: `roaming-rover-keeps-old-source`, `listed-modem-flaps-beside-wifi`, `cable-flaps-under-rp-filter`, `idle-rover-keeps-dead-source` and `idle-rover-misses-renamed-base`.
+A second test found two more. An old IPv6 prefix stayed the source for 9 s, and a source that was drawn at random was a shared fallback address. The host's choice now leaves first.
+
+**Tests.** In `tests/bugs/fixed`: `new-prefix-keeps-old-source`, `rovers-call-from-shared-fallback-address`, `roaming-rover-keeps-old-source`, `listed-modem-flaps-beside-wifi`, `cable-flaps-under-rp-filter`, `idle-rover-keeps-dead-source` and `idle-rover-misses-renamed-base`.

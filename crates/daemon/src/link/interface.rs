@@ -96,14 +96,23 @@ impl Interface {
 
     /// The address from which a frame leaves on `path`, unless the host's choice is as good.
     pub fn source_for(&mut self, now: Time, route: &Route, path: Path) -> Option<IpAddr> {
-        let asked = path.source.filter(|source| self.leaves_from(now, route, *source, path.address));
+        // IPv6 keeps an old address for a while after a move, and only a listed node is called at one that its host has not chosen.
+        let asked = path.source.filter(|source| source.is_ipv4() || route.is_listed());
+        let asked = asked.filter(|source| self.leaves_from(now, route, *source, path.address));
         asked.or_else(|| {
             let source = match route.is_unicast() {
-                true => self.sources.to_try(route.listed_address()),
+                true => self.sources.known(route.listed_address()),
                 false => self.sources.unshared(),
             };
             source.filter(|_| path.address.is_ipv4()).map(IpAddr::V4)
         })
+    }
+
+    /// `path` from another source, if it names none and the interface has several.
+    pub fn other_source(&self, route: &Route, path: Path) -> Option<Path> {
+        let is_open = path.source.is_none() && path.address.is_ipv4() && route.is_unicast();
+        let source = is_open.then(|| self.sources.to_try(route.listed_address()))??;
+        Some(Path { source: Some(source.into()), ..path })
     }
 
     /// Whether `source` belongs to the device by which frames leave for `to`. No answer would find its way back to another's.

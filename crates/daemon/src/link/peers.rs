@@ -95,8 +95,11 @@ impl Peer {
             Some((path, heard)) if self.is_linked && now - heard < SILENCE => vec![path],
             // An idle link counts as up through minutes of silence.
             Some((path, heard)) if self.is_linked || now - heard < SILENCE => {
-                let others = self.other_paths(path, self.turn, interfaces).into_iter();
-                std::iter::once(path).chain(others.filter(|other| *other != path)).collect()
+                // A peer follows the copy that comes first, so the host's choice of a source has its chance.
+                let others =
+                    self.other_paths(path, self.turn, interfaces).into_iter().filter(|it| *it != path);
+                let (before, after): (Vec<_>, _) = others.partition(|other| other.leads_like(path));
+                [before, vec![path], after].concat()
             }
             Some((path, _)) if self.turn.is_multiple_of(2) => vec![path],
             Some((path, _)) => self.other_paths(path, self.turn / 2, interfaces),

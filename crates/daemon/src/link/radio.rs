@@ -128,7 +128,12 @@ impl Carrier for RadioLink {
         let route = &mut self.route;
         let datagram = route.datagram(transmit);
         let mut used = Vec::<Path>::new();
-        for mut path in route.paths(now, transmit.to, transmit.bytes.bulk > 0) {
+        let mut paths = route.paths(now, transmit.to, transmit.bytes.bulk > 0);
+        if !route.is_linked(transmit.to) {
+            let other = |path: &Path| self.interfaces[path.interface].other_source(route, *path);
+            paths.extend(Vec::from_iter(paths.iter().filter_map(other)));
+        }
+        for mut path in paths {
             let interface = &mut self.interfaces[path.interface];
             path.source = interface.source_for(now, route, path);
             // Most hosts have only one source for an address, so trying any is nothing new.

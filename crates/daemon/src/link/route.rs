@@ -111,6 +111,15 @@ impl Route {
         self.peers.values().filter_map(|peer| peer.name.as_ref())
     }
 
+    /// Whether the team file gives this node an address or a name.
+    pub fn is_listed(&self) -> bool {
+        matches!(&self.transport, Transport::Unicast { addresses, .. } if addresses.contains_key(&self.me))
+    }
+
+    pub fn is_linked(&self, node: Option<NodeId>) -> bool {
+        node.is_some_and(|node| self.linked.contains(node))
+    }
+
     /// The IPv4 address that the team file gives this node.
     pub fn listed_address(&self) -> Option<Ipv4Addr> {
         let Transport::Unicast { addresses, .. } = &self.transport else { return None };

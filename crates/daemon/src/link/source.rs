@@ -36,12 +36,19 @@ impl Sources {
     }
 
     /// The source for a unicast frame that answers none, unless the host's choice will do. Teammates know the node by its `listed` address.
-    pub fn to_try(&self, listed: Option<Ipv4Addr>) -> Option<Ipv4Addr> {
-        let any = || self.own.choose(&mut rand::rng()).copied();
-        listed.filter(|address| self.own.contains(address)).or_else(any).filter(|_| self.own.len() > 1)
+    pub fn known(&self, listed: Option<Ipv4Addr>) -> Option<Ipv4Addr> {
+        listed.filter(|address| self.own.len() > 1 && self.own.contains(address))
     }
 
-    /// The same for any other frame: an address that no other host has listed, or else the one that was listed longest ago.
+    /// One for a further copy of such a frame, in case the host's choice is dropped.
+    pub fn to_try(&self, listed: Option<Ipv4Addr>) -> Option<Ipv4Addr> {
+        self.own
+            .choose(&mut rand::rng())
+            .copied()
+            .filter(|_| self.own.len() > 1 && self.known(listed).is_none())
+    }
+
+    /// The source for any other frame: an address that no other host has listed, or else the one that was listed longest ago.
     pub fn unshared(&self) -> Option<Ipv4Addr> {
         let oldest = self.shared.first()?;
         Some(*self.own.iter().find(|address| !self.shared.contains(address)).unwrap_or(oldest))
