@@ -1,4 +1,4 @@
-# An observer took all history despite `--from-now`
+# An observer took all history despite `--from-now` (partly open)
 
 **Found by** a model tester.
 
@@ -9,3 +9,5 @@
 **Fix.** The next boot goes on with that search, and leaves alone the runs whose present has been found.
 
 **Test.** The script of this name.
+
+**Still open.** In one of two runs of CI, one laptop of four took 30 of the 90 records. By reading, a neighbour's word can be lost on the air, and the observer then takes that stream whole. So the script is expected to fail now and then.
