@@ -168,7 +168,12 @@ impl Claims {
 
     fn run_jobs(&mut self, task: &str) {
         let is_awaited = |job: &Job| job.call.is_some() && job.needs_majority;
-        let has_caller = self.calls.jobs.get(task).is_some_and(|jobs| jobs.iter().any(is_awaited));
+        let is_choice = |it: &Inventory| {
+            self.untried(it.call).is_some()
+                && it.unconfirmed.as_ref().is_some_and(|tasks| tasks.contains(task))
+        };
+        let has_caller = self.calls.jobs.get(task).is_some_and(|jobs| jobs.iter().any(is_awaited))
+            || self.calls.inventories.iter().any(is_choice);
         let lane = if has_caller { Lane::Callers } else { Lane::Background };
         self.step_jobs(task, lane);
         let first = self.calls.jobs.get(task).and_then(VecDeque::front);

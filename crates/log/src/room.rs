@@ -183,6 +183,11 @@ impl Log {
         self.usage.files.saturating_sub(unwritten.sum()) + self.usage.reserve
     }
 
+    /// That, and all that other files leave of the disk.
+    pub fn share_of_disk(&self) -> u64 {
+        self.usage.free.saturating_add(self.used())
+    }
+
     /// What the files may take.
     pub fn budget(&self) -> u64 {
         self.limits.budget

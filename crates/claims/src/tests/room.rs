@@ -84,6 +84,17 @@ fn a_claim_does_not_wait_behind_saved_endings() {
 }
 
 #[test]
+fn a_choice_does_not_wait_behind_renewals() {
+    let (world, task) = (&mut team_with_many_tasks(), names().max().unwrap());
+    world.move_to(A, &guest(2));
+    world.boot(A);
+    world.ask(A, Request::ClaimAny(vec![task.clone()], None));
+    (0..12).for_each(|_| _ = world.trip(NodeSet::all(3)));
+    assert_eq!(world.answers[A.index()], Some(Outcome::Picked { task, fence: 2 }));
+    assert!(!world.claims(A).shared_fences.is_empty());
+}
+
+#[test]
 fn a_snapshot_waits_for_room_and_calls_do_not() {
     let world = &mut team_with_many_tasks();
     world.tell(A, |claims| claims.note_room(LARGEST_MESSAGE as u64));

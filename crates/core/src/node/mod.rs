@@ -442,8 +442,10 @@ impl Node {
         let readers: Vec<_> = places.iter().map(RunCursor::progress).chain(readers).collect();
         let absent_readers = self.absent_readers.as_ref();
         let passed = |store: &Store, no| {
-            // The one reader of chunks has a cursor.
-            let may_be_read = what == Pruning::All || !store.is_transient(store[no].name.kind);
+            // The one reader of chunks has a cursor, and so have the claims.
+            let kind = store[no].name.kind;
+            let may_be_read =
+                what == Pruning::All && kind != store.schema.claims || !store.is_transient(kind);
             let absent = absent_readers.filter(|_| may_be_read).map(|absent| absent.passed(no));
             readers.iter().map(|reader| reader.passed(store, no)).chain(absent).min().unwrap_or(u64::MAX)
         };

@@ -43,7 +43,7 @@ impl Store {
 
     /// Their checkpoints must be rewritten without the part of the reserve that is only for commits.
     fn disk_for_names(&self) -> u64 {
-        self.log.free_space().saturating_add(self.log.used()).saturating_sub(self.log.kept_reserve())
+        self.log.share_of_disk().saturating_sub(self.log.kept_reserve())
     }
 
     /// What the log has, and may still take.
@@ -68,14 +68,15 @@ impl Store {
     /// The offset from which received claim messages are refused for want of room, if there is one.
     pub(super) fn claims_limit(&self, no: RunNo) -> Option<u64> {
         let run = &self[no];
+        let in_step =
+            || self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned)) + self.claims_window();
         match () {
             () if !self.is_full(Class::MissionCritical) => None,
             // A window may pass any budget, since it has the votes that free it.
-            () if self.is_full(Class::Claims) && self.log.is_disk_the_limit() => Some(run.prefix()),
-            () => Some(
-                self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned))
-                    + self.claims_window(),
-            ),
+            () if !self.log.is_disk_the_limit() => Some(in_step()),
+            () if self.is_full(Class::Claims) => Some(run.prefix()),
+            // A disk cannot be passed, so no window comes before the last is pruned. That paces this node's rounds too.
+            () => Some(in_step().min(run.pruned + 2 * (self.claims_window() + SNAPSHOT_SPACING))),
         }
     }
 
