@@ -75,9 +75,10 @@ impl Log {
             Some(InFlight { segment: segment.number, position, bytes: bytes.clone() });
         self.usage.in_flight = bytes.len() as u64;
         let rewritten = !writer.is_sealing() && self.copy_table(&mut writer.checkpoint, piece_bytes, seals);
-        let reserve =
-            self.reserve_after(self.usage.in_flight).min(self.reserve_beside_rewrite(&writer.checkpoint));
-        let ahead = self.ahead_after(self.usage.in_flight + reserve);
+        let left = self.room_beside_rewrite(&writer.checkpoint);
+        let most_reserve = left.saturating_sub(self.usage.ahead).max(self.kept_reserve());
+        let reserve = self.reserve_after(self.usage.in_flight).min(most_reserve);
+        let ahead = self.ahead_after(self.usage.in_flight + reserve).min(left.saturating_sub(reserve));
         self.seal_soon |= rewritten;
         let seal = next_salt.map(|salt| self.seal(salt, rewritten, &mut writer));
         // One seal must end before the next begins, so it is not spread out if the new tail fills fast.

@@ -8,4 +8,4 @@
 
 **Cost.** One item on the wire and two saved keys. A boot that confirms an earlier grant costs 6 bytes in each snapshot, and a call made before it has recovered takes one more round trip.
 
-**Tests.** `saved-completion-dropped-after-earlier-wipe`, and `earlier_fault` in the search of endings, which finds the old rule as a planted mistake.
+**Tests.** `saved-completion-dropped-after-earlier-wipe`, `revision-drops-saved-completion`, and `earlier_fault` in the search of endings, which finds the old rule as a planted mistake.

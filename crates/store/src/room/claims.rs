@@ -41,9 +41,11 @@ impl Store {
         Capacity { budget: self.schema.team.disk_budget, disk }
     }
 
-    /// Their checkpoints must be rewritten without the part of the reserve that is only for commits.
+    /// Their checkpoints must be rewritten without the part of the reserve that is only for commits. Between rewrites they take half
+    /// as much, beside the whole reserve and the tail's room, or no segment is sealed. A few names fit in any case.
     fn disk_for_names(&self) -> u64 {
-        self.log.share_of_disk().saturating_sub(self.log.kept_reserve())
+        let (disk, kept) = (self.log.share_of_disk(), self.log.kept_reserve());
+        disk.saturating_sub(kept).min(disk.saturating_sub(3 * kept).saturating_mul(2).max(kept))
     }
 
     /// What the log has, and may still take.
