@@ -978,6 +978,11 @@ The value must still arrive within the same 4 s. The test now also demands that 
 `test_a_node_that_cannot_write_its_revision_goes_on_and_follows_later` demanded that such a node stays on its old revision. That state [lost records](bugs/room/full-rover-drops-records-of-new-recipient.md), and is gone.
 The test that replaces it demands the same deliveries, but at once. It also demands the revision after a restart, and the file once it can be written.
 
+## A rescued value has a higher version
+
+An echo is five bytes longer, and the wire test that counts its bytes says so.
+The checker let a value's version rise only after a disk fault. It now also allows that for [a rescue](slow-clocks.md): if the clocks are wrong, a teammate has deleted a prefix of the key, and the version is the last of a millisecond.
+That is **eased in that case**. Every rule on which value wins is unchanged, and one of them refused the first design.
 ## A write that is too large, on a node that may lack a revision
 
 The simulator, the runner and the audit allowed only `TooLarge` for a write above `max_bytes`. That answer [was wrong](bugs/waits/blank-disk-calls-new-recipient-invalid.md) where a lost revision may have raised the limit.
@@ -986,3 +991,8 @@ They now allow `CatchingUp` too, but only where a limit is set, and on a node th
 
 `test_what_a_killed_backup_has_left_is_replaced` renamed a finished backup to `backup.partial`, and demanded that it be removed. That was [the bug](bugs/restores/backup-removes-backup-called-partial.md).
 It now demands a refusal first, and the same as before once the directory has a draft's mark. The bug's script kills a real backup.
+
+## A write of a type that is on its way
+
+`team-is-changed-out-of-reach` writes an added type on nodes that may lack it, and took only `Invalid` for that refusal. A node that knows of a newer revision says `CatchingUp`, as the manual has it, and now does so from when that is chosen.
+The script takes that too, for that type alone. All that is saved is judged as before.

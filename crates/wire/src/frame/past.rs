@@ -2,6 +2,7 @@
 
 use rille_types::{BootId, NodeId, NodeSet, TypeId};
 
+use super::fields::{put_range, take_range};
 use super::nodes::{put_nodes, take_node, take_nodes};
 use super::tag::ItemKind;
 use crate::codec::{Put, Take};
@@ -31,6 +32,13 @@ pub enum PastItem {
     AskDate(BootId, u8),
     Handover(HandoverState),
     Clock(ClockState),
+    /// These parts of values have been called dead. The sender holds them and no successor, or else has never had them.
+    Fate {
+        feed: FeedName,
+        start: u64,
+        end: u64,
+        is_alive: bool,
+    },
 }
 
 /// How far the lasting records have spread that a demoted `node` had under a roster.
@@ -100,6 +108,11 @@ impl PastItem {
                 feed.encode(out);
                 out.push(hops);
             }
+            Self::Fate { feed, start, end, is_alive } => {
+                out.push(ItemKind::Fate.tag(&[is_alive]));
+                feed.encode(out);
+                put_range(out, 0, &(start..end));
+            }
             Self::AskDate(boot, hops) => {
                 out.push(ItemKind::AskDate.tag(&[]));
                 out.extend(boot.0);
@@ -133,6 +146,10 @@ impl PastItem {
                 nodes: take_nodes(input)?,
             },
             ItemKind::Hole => Self::Hole(FeedName::decode(input)?, input.byte()?),
+            ItemKind::Fate => {
+                let (feed, parts) = (FeedName::decode(input)?, take_range(input, 0)?);
+                Self::Fate { feed, start: parts.start, end: parts.end, is_alive: flag }
+            }
             _ => Self::AskDate(input.boot()?, input.byte()?),
         })
     }
