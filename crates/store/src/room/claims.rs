@@ -36,7 +36,7 @@ impl Store {
     pub fn capacity(&self, said: Capacity) -> Capacity {
         let bytes = self.disk_for_names();
         let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
-        let fresh = || Some(bytes / 8 * 7).filter(|_| bytes < SMALL_DISK);
+        let fresh = || Some(bytes / 64 * 63).filter(|_| bytes < SMALL_DISK);
         let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
         Capacity { budget: self.schema.team.disk_budget, disk }
     }
