@@ -14,4 +14,4 @@ Now each entry is charged for its renewal, saves each ballot once, and a full di
 
 **What is left.** A disk on which 0.8.0 has saved so many endings that its table no longer fits four times needs more room once. The script's disk is one: it stayed down after an upgrade in 2 runs of 2.
 
-**Tests.** `saved-completions-keep-node-down`, `completions-at-name-limit-keep-node-down`, `reboot-at-name-limit-fills-disks`, `checkpoints_of_a_busy_table_do_not_fill_a_small_disk` and `claims/src/tests/room.rs`.
+**Tests.** `saved-completions-keep-node-down`, `completions-at-name-limit-keep-node-down`, `reboot-at-name-limit-fills-disks`, `reboots-take-down-node-full-of-records`, `checkpoints_of_a_busy_table_do_not_fill_a_small_disk` and `claims/src/tests/room.rs`.

@@ -1,0 +1,43 @@
+"""A node on a disk of 6 MiB, with no budget, answers a burst of claims or refuses them with `DiskFull`.
+
+The log's reserve and the room of its tail take nearly all of that, so no segment is sealed, and claim messages are never freed.
+--control: the node has a `disk_budget`, which makes both smaller.
+"""
+
+import asyncio
+import subprocess
+
+import lab
+
+lab.own_mounts()
+
+import rille
+
+from claims_lab import CONTROL, start, team
+from shim import Channel
+
+channel = Channel(20_000_000)
+channel.groups(range(3))
+node, *_ = nodes = team(3, radio=channel, rate_bps=20_000_000, top='disk_budget = "4MiB"' * CONTROL)
+script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o size=6m disk "$0"; cp -a "$0.new"/. "$0"'
+subprocess.run(["sh", "-ec", script, node.dir], check=True)
+lab.mounts.append(node.dir)
+start(nodes)
+
+
+async def main() -> None:
+    rover, numbers = rille.AsyncClient(node.dir, patience=8), iter(range(4000))
+
+    async def work() -> None:
+        for number in numbers:
+            await rover.claim(task := str(number % 500).ljust(242, "x"), timeout=20)
+            await rover.release(task, timeout=20)
+
+    ends = await asyncio.gather(*(work() for _ in range(100)), return_exceptions=True)
+    errors = {type(end).__name__ for end in ends if end}
+    lab.verdict(
+        errors <= {"DiskFull"} and "a commit failed" not in node.log(), f"the calls ended with {errors}"
+    )
+
+
+asyncio.run(main())
