@@ -1,6 +1,6 @@
 """Once names have filled a disk, a new one gets `DiskFull`, "and other calls go on. Endings and renewals take no more room" (limits.md).
 
-Three voters run 0.8.0 ($RILLE_08) and have disks of 12 MiB. n0, whose card has a serial number, claims tasks with long names until it gets `DiskFull`.
+Three voters run 0.7.0 ($RILLE_07), which admits as many names as 0.8.0, and have disks of 12 MiB. n0, whose card has a serial number, claims tasks with long names until it gets `DiskFull`.
 The team is upgraded, and n0's computer then reboots once. Expected: no commit fails, and `my_tasks` answers.
 --teammates: only the other two have small disks.
 --control: only its process restarts.
@@ -21,7 +21,7 @@ import rille
 from claims_lab import CONTROL, give_up, say, start, team
 from shim import Channel
 
-NEW, lab.RILLE = lab.RILLE, os.environ["RILLE_08"]
+NEW, lab.RILLE = lab.RILLE, lab.program("RILLE_07")
 channel = Channel(20_000_000)
 channel.groups(range(3))
 node, *_ = nodes = team(3, radio=channel, rate_bps=20_000_000)
@@ -62,7 +62,7 @@ async def main() -> None:
     ends = await for_each((f"d/{number}".ljust(242, "x") for number in range(20_000)), rover.claim)
     if ends != {"DiskFull"}:
         give_up(f"the claims ended with {ends}")
-    held = await rover.held()
+    held = await rover.claims()
     for each in nodes:
         each.stop()
     lab.RILLE = NEW
