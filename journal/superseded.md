@@ -35,3 +35,9 @@ Keeping dates from before neighbours compared their tables, when a node that had
 
 - A delta that crosses a teammate's deletion is followed by a whole copy, and the next version is whole too. Full nodes did that already.
 - A node that returns is more often told to skip a version before it has the successor. If the writer is lost just then, it gets the version by comparing with a node that has it.
+
+## The check
+
+Where the swarm compares neighbours after a quiet time, each must also have dropped its own old versions. That leaves out one with the size of a current value, which may be its base.
+A build that waits for every keeper wherever 0.8.0 had no vouching acknowledgement of this boot failed 50 of 500 new seeds of `--focus contacts`, and the real one none.
+The first form of the check left out coded types, which are nearly all, and passed that build.

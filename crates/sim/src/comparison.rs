@@ -181,8 +181,8 @@ fn with_neighbours(
         // One neighbour is enough for old versions to go, whoever is away.
         let types = (0..).map(TypeId).zip(&scenario.team.types);
         let kinds = types.filter(|(kind, def)| {
-            let is_plain = def.policy == Policy::Latest && def.limits.is_none() && !def.compress;
-            is_plain && radios_to(other).any(|radio| radio.carries(*kind))
+            let is_bulk_latest = def.policy == Policy::Latest && def.limits.is_none();
+            is_bulk_latest && radios_to(other).any(|radio| radio.carries(*kind))
         });
         let kinds: Vec<_> = kinds.map(|(kind, _)| kind).collect();
         [node, other].into_iter().filter(|_| !kinds.is_empty()).find_map(|each| {

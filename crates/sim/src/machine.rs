@@ -1,5 +1,6 @@
 //! One robot's computer: it drives a node as the daemon does, and suffers the scenario's faults.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -443,16 +444,11 @@ impl Machine {
         }
     }
 
-    /// An own value on its disk that is no longer current, of a type in which it has no bases. `None` also after a disk fault.
+    /// An own value on its disk that is neither current nor of the size to be a current one's base. `None` also after a disk fault.
     pub fn superseded_value(&mut self, now: Time, kinds: &[TypeId]) -> Option<String> {
         let held = self.holdings(now).filter(|_| !self.has_had_disk_fault)?;
-        let is_current = |record: &rille_check::Record| {
-            let name = |it: &rille_check::Record| (it.id.kind, it.id.origin, it.version);
-            held.records
-                .iter()
-                .chain(&held.conflicts)
-                .any(|it| name(it) == name(record) && it.key == record.key)
-        };
+        let name = |it: &rille_check::Record| (it.id.kind, it.id.origin, it.key.clone(), it.payload.bytes);
+        let needed: BTreeSet<_> = held.records.iter().chain(&held.conflicts).map(name).collect();
         let disk = self.storage.copy();
         let archive = Archive::open(self.team.clone(), self.me, move || Ok(disk.clone()), kinds).ok()?;
         let mut own = archive.filter_map(|step| match step {
@@ -461,7 +457,7 @@ impl Machine {
             }
             _ => None,
         });
-        let old = own.find(|record| !is_current(record))?;
+        let old = own.find(|record| !needed.contains(&name(record)))?;
         Some(format!(
             "{} {:?} of version {}",
             self.team.types[old.id.kind.index()].name,
