@@ -38,6 +38,6 @@ Keeping dates from before neighbours compared their tables, when a node that had
 
 ## The check
 
-Where the swarm compares neighbours after a quiet time, each must also have dropped its own old versions. That leaves out one with the size of a current value, which may be its base.
+Where the swarm compares neighbours after a quiet time, each must also have dropped its own old versions. That leaves out one with the size of a current value, which may be its base, and one that a deletion only hides.
 A build that waits for every keeper wherever 0.8.0 had no vouching acknowledgement of this boot failed 50 of 500 new seeds of `--focus contacts`, and the real one none.
 The first form of the check left out coded types, which are nearly all, and passed that build.

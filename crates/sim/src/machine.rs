@@ -444,11 +444,19 @@ impl Machine {
         }
     }
 
-    /// An own value on its disk that is neither current nor of the size to be a current one's base. `None` also after a disk fault.
+    /// An own value on its disk that is not current, nor of the size to be a base, nor only hidden by a deletion. `None` also after a disk fault.
     pub fn superseded_value(&mut self, now: Time, kinds: &[TypeId]) -> Option<String> {
         let held = self.holdings(now).filter(|_| !self.has_had_disk_fault)?;
         let name = |it: &rille_check::Record| (it.id.kind, it.id.origin, it.key.clone(), it.payload.bytes);
         let needed: BTreeSet<_> = held.records.iter().chain(&held.conflicts).map(name).collect();
+        // A deletion does not remove a value with a later time, or one that is rescued just below it.
+        let may_be_hidden = |record: &rille_check::Record| {
+            let time = |it: &rille_check::Record| rille_types::Version::from(it.version).time();
+            let mut deletions = held.records.iter().filter(|it| it.payload == Digest::DELETION);
+            deletions.any(|it| {
+                it.id.origin != self.me && it.version > record.version && time(it) <= time(record) + 1
+            })
+        };
         let disk = self.storage.copy();
         let archive = Archive::open(self.team.clone(), self.me, move || Ok(disk.clone()), kinds).ok()?;
         let mut own = archive.filter_map(|step| match step {
@@ -457,7 +465,7 @@ impl Machine {
             }
             _ => None,
         });
-        let old = own.find(|record| !needed.contains(&name(record)))?;
+        let old = own.find(|record| !needed.contains(&name(record)) && !may_be_hidden(record))?;
         Some(format!(
             "{} {:?} of version {}",
             self.team.types[old.id.kind.index()].name,
