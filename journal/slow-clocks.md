@@ -30,15 +30,25 @@ The notes on files are not rescued: they are deleted once their file is forgotte
 
 A lag errs on the high side, since that costs only a needless conflict.
 
+## What a model's test then found
+
+- A node that got the copy before the deletion showed it as a value, in place of its own reply or deletion. That had been thought too rare to matter, and happened in six runs of seven. A *barrier* now precedes the copies in a proxy run, and entering waits there for the deletion.
+- Writes were still lost if the deletion came from a node that was as slow, or if only a third node had shown the lag. So an echo also tells its sender's lag, for one hop, and a later comparison never lowers a lag. A clock that is behind its own earlier readings, even once corrected, has every unheard value rescued.
+- A full node wrote copies faster than compaction freed their originals, ran out of disk and stayed down. A sweep now waits while only the log's reserve is left. With a higher limit, compaction never began, since keys in their order free a little of every segment. With a lower one it had no room to work.
+- A clock that stepped back in a short outage went unnoticed until the next echo. Teammates' clocks are now kept for the boot, and compared at each commit.
+
 ## What it costs
 
 - Five bytes in each frame with an echo, about ten in a prefix's deletion for each teammate that has written the type, and 64 small entries in the table.
 - A program must write the key again to make the value current.
-- A node that gets the copy before the deletion shows the value once more, under the higher version.
+- A full node refuses mission-critical writes for up to a second while it rescues, and may keep values that the deleter had as conflicts.
+- A barrier of about 30 bytes stays in each proxy run that has had copies for a deletion.
+- A value is kept as a conflict even if a third node has deleted or rewritten its key without its writer's knowing.
 - A deletion's version can be up to a millisecond later.
 
 ## What is left
 
 - [Only the origin rescues](bugs/values/dead-slow-writer-loses-values-to-deleted-prefix.md).
 - A clock that stood still in a sleep, met nobody in that boot, and is right in the next leaves the same disks and frames as a right one.
+- If the deleter's clock falls as far behind before the two meet, they agree, and nothing is rescued. That has an open test.
 - Writes and deletions of a single key still go by the clocks as they read.

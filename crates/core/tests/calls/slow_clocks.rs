@@ -116,6 +116,71 @@ fn later_writes_of_a_boot_in_1970_are_kept_if_the_next_has_the_right_time() {
 }
 
 #[test]
+fn later_writes_are_kept_if_the_node_that_brings_the_deletion_is_slow_too() {
+    for (lag_ms, bringer) in LAGS_MS.into_iter().flat_map(|lag| [(lag, OTHER), (lag, LANDER)]) {
+        let mut team = write_around_deletion(lag_ms);
+        wake(&mut team, bringer, lag_ms);
+        for pair in [[LANDER, OTHER], [bringer, ROVER]].into_iter().skip(usize::from(bringer == LANDER)) {
+            team.group(&pair);
+            team.run(15);
+        }
+        let kept = conflicts(&mut team, bringer);
+        assert!(LATER.iter().all(|it| kept.contains(&it.to_string())), "{lag_ms} ms, {bringer}: {kept:?}");
+    }
+}
+
+#[test]
+fn clocks_that_have_stood_still_learn_their_lag_from_each_other() {
+    let mut team = apart(None);
+    team.wall_ms += LAGS_MS[0];
+    [ROVER, OTHER].into_iter().for_each(|node| wake(&mut team, node, LAGS_MS[0]));
+    delete_prefix(&mut team, LANDER, "a/");
+    team.write(ROVER, LATEST, "a/new", b"later");
+    for pair in [[LANDER, OTHER], [OTHER, ROVER]] {
+        team.group(&pair);
+        team.run(15);
+    }
+    assert_eq!(conflicts(&mut team, OTHER), LATER[..1]);
+}
+
+#[test]
+fn a_lag_behind_a_third_node_counts_though_the_next_boot_has_the_right_time() {
+    let mut team = apart(None);
+    team.wall_ms += LAGS_MS[0];
+    wake(&mut team, OTHER, 0);
+    wake(&mut team, ROVER, LAGS_MS[0]);
+    delete_prefix(&mut team, LANDER, "a/");
+    team.group(&[ROVER, OTHER]);
+    team.write(ROVER, LATEST, "a/new", b"later");
+    team.run(10);
+    team.group(&[]);
+    wake(&mut team, ROVER, 0);
+    assert_all_keep(&mut team, &LATER[..1]);
+}
+
+#[test]
+fn a_node_that_gets_the_copy_before_the_deletion_does_not_show_it_in_place_of_its_reply() {
+    let mut team = apart(None);
+    wake(&mut team, ROVER, LAGS_MS[0]);
+    wake(&mut team, OTHER, LAGS_MS[0]);
+    crate::waits::backlog(&mut team, LANDER);
+    delete_prefix(&mut team, LANDER, "a/");
+    team.write(ROVER, LATEST, "a/new", b"later");
+    team.group(&[ROVER, OTHER]);
+    team.run(5);
+    team.group(&[]);
+    team.write(OTHER, LATEST, "a/new", b"reply");
+    for pair in [[LANDER, ROVER], [ROVER, OTHER]] {
+        team.group(&pair);
+        for _ in 0..10_000 {
+            team.step();
+            assert_ne!(team.get(OTHER, LATEST, "a/new").as_deref(), Some(&b"later"[..]));
+        }
+    }
+    assert_eq!(conflicts(&mut team, ROVER), ["a/new=reply"]);
+}
+
+#[test]
 fn a_crash_at_any_step_of_the_meeting_loses_none() {
     for steps in 0..6 {
         let mut team = write_around_deletion(LAGS_MS[0]);
@@ -218,6 +283,31 @@ fn later_writes_are_kept_though_their_writer_never_hears_of_the_deletion() {
     team.group(&[LANDER, OTHER]);
     team.run(30);
     assert!(conflicts(&mut team, OTHER).contains(&LATER[0].into()), "only their writer rescues values");
+}
+
+#[test]
+fn a_clock_that_steps_back_during_a_short_outage_is_slow_from_then_on() {
+    let mut team = apart(None);
+    assert_all_have(&mut team, &["a/seen=old", "a/unseen=old"]);
+    team.group(&[]);
+    delete_prefix(&mut team, LANDER, "a/");
+    team.lags_ms.insert(ROVER, LAGS_MS[0]);
+    team.write(ROVER, LATEST, "a/new", b"later");
+    assert_all_keep(&mut team, &LATER[..1]);
+}
+
+#[test]
+#[should_panic = "the two clocks agree"]
+fn later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind() {
+    let mut team = apart(None);
+    team.wall_ms += LAGS_MS[0];
+    wake(&mut team, ROVER, LAGS_MS[0]);
+    delete_prefix(&mut team, LANDER, "a/");
+    team.write(ROVER, LATEST, "a/new", b"later");
+    wake(&mut team, LANDER, LAGS_MS[0]);
+    team.group(&[LANDER, ROVER]);
+    team.run(30);
+    assert_eq!(conflicts(&mut team, ROVER), LATER[..1], "the two clocks agree");
 }
 
 #[test]

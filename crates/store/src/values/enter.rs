@@ -46,6 +46,7 @@ impl Store {
                 break;
             }
             let end = match step {
+                Step::Record { content, .. } if self.is_closed_barrier(self[no].name.kind, &content) => break,
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, end }
                     if !self.is_of_deleted_prefix(
@@ -176,8 +177,10 @@ impl Store {
             _ => {}
         }
         if prefix_of(key).is_some() {
-            // It may remove the values that wait for room.
-            self.values.put_off.extend(self.unentered(kind).collect::<Vec<_>>());
+            // It may remove the values that wait for room, and open barriers.
+            let proxies = self.runs_of(kind).filter(|(_, run)| run.ancestry == Ancestry::Proxy);
+            let barred = proxies.filter(|(_, run)| run.applied < run.durable()).map(|(no, _)| no);
+            self.values.put_off.extend(self.unentered(kind).chain(barred).collect::<Vec<_>>());
         }
         if let Some(deleted) = deleted_key(key) {
             if origin != self.me {
@@ -301,6 +304,7 @@ impl Store {
 
     pub(super) fn append_to_proxy_of(&mut self, kind: TypeId, origin: NodeId, content: &Content) -> Current {
         let no = self.proxy_run(kind, origin);
+        self.append_barrier(no, content);
         let start = self[no].end;
         self.append(no, content);
         Current { version: content.version.into(), run: no, start, end: self[no].end }

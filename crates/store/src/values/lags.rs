@@ -1,7 +1,7 @@
 //! How far this node's wall clock was behind each teammate's when it wrote, for [rescues](super::rescue).
 //!
 //! Neighbours tell their clocks in each echo, and so before any record. A *stretch* is the part of a boot between two forward steps
-//! of the clock. One in which a teammate was not met is taken to have lagged as the next in which it was.
+//! of the clock. One in which a teammate was not met is taken to have lagged as the next in which it was, or as it did behind others.
 //!
 //! Invariant: a lag errs on the high side, and never changes a write's version by itself.
 
@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rille_log::Log;
 use rille_types::{BootId, NodeId, Time};
+use rille_wire::Greeting;
 use serde::{Deserialize, Serialize};
 
 use crate::table;
@@ -30,6 +31,8 @@ struct ClockStretch {
     step_ms: u64,
     /// For each teammate that was met, the most by which its clock was ahead.
     lags_ms: BTreeMap<NodeId, u64>,
+    /// The most by which any clock was ahead, be it one that only those teammates have met.
+    most_ms: u64,
 }
 
 #[derive(Default)]
@@ -38,8 +41,9 @@ pub struct Lags {
     stretches: VecDeque<(u32, ClockStretch)>,
     /// What the wall clock read at the node's time zero, by the last commit.
     zero_ms: Option<i64>,
-    /// The same for the clocks that teammates have told since.
+    /// The same for the clocks that teammates have told in this boot, and for the fastest that any of them has met.
     told: BTreeMap<NodeId, i64>,
+    fastest: Option<i64>,
     has_any: bool,
 }
 
@@ -65,11 +69,17 @@ impl Lags {
         self.zero_ms.map_or(0, |zero| (now.0 / 1000).saturating_add_signed(zero))
     }
 
+    /// The most that it is behind a clock that this node has itself met. Hearsay is not passed on, or it would outlive that clock.
+    pub fn lag_ms(&self) -> u64 {
+        self.stretches.back().and_then(|(_, it)| it.lags_ms.values().copied().max()).unwrap_or(0)
+    }
+
     /// Notes what a teammate's wall clock read when a frame left.
-    pub fn hear(&mut self, arrived: Time, node: NodeId, wall_ms: u64) {
+    pub fn hear(&mut self, arrived: Time, node: NodeId, Greeting { wall_ms, lag_ms, .. }: Greeting) {
         let zero = zero_of(arrived, wall_ms);
         if wall_ms > 0 {
             self.told.entry(node).and_modify(|told| *told = zero.max(*told)).or_insert(zero);
+            self.fastest = self.fastest.max(Some(zero.saturating_add_unsigned(lag_ms)));
         }
     }
 
@@ -91,18 +101,24 @@ impl Lags {
         if is_new {
             let (step_ms, lags_ms) = (step.unwrap_or(0), BTreeMap::new());
             let number = self.stretches.back().map_or(0, |(number, _)| number.wrapping_add(1));
-            self.stretches
-                .push_back((number, ClockStretch { boot, incarnation, from_ms: wall_ms, step_ms, lags_ms }));
+            self.stretches.push_back((
+                number,
+                ClockStretch { boot, incarnation, from_ms: wall_ms, step_ms, lags_ms, most_ms: 0 },
+            ));
             let surplus = self.stretches.len().saturating_sub(MOST_STRETCHES);
             self.stretches.drain(..surplus).for_each(|(number, _)| log.delete(&key(number)));
         }
         let ((number, stretch), mut has_changed) = (self.stretches.back_mut().expect("there is one"), is_new);
-        for (node, told) in std::mem::take(&mut self.told) {
+        for (&node, told) in &self.told {
             let lag = beyond_tolerance(told - zero);
             if stretch.lags_ms.get(&node).is_none_or(|known| lag > known + DELAY_MS) {
                 stretch.lags_ms.insert(node, lag);
                 has_changed = true;
             }
+        }
+        let most = self.fastest.map_or(0, |fastest| beyond_tolerance(fastest - zero));
+        if most > stretch.most_ms + DELAY_MS {
+            (stretch.most_ms, has_changed) = (most, true);
         }
         if has_changed {
             table::save(log, &key(*number), stretch);
@@ -118,8 +134,10 @@ impl Lags {
     }
 
     fn review(&mut self) {
-        let is_slow = |it: &ClockStretch| it.step_ms > 0 || it.lags_ms.values().any(|lag| *lag > 0);
-        self.has_any = self.stretches.iter().any(|(_, stretch)| is_slow(stretch));
+        let stretches = self.stretches.iter().map(|(_, stretch)| stretch);
+        let mut pairs = stretches.clone().zip(stretches.clone().skip(1));
+        self.has_any = stretches.clone().any(|it| it.step_ms > 0 || it.most_ms > 0)
+            || pairs.any(|(earlier, later)| earlier.from_ms > later.from_ms + TOLERANCE_MS);
     }
 
     /// Whether the clock has been seen to be slow at all.
@@ -128,7 +146,7 @@ impl Lags {
     }
 
     /// The latest that the clock of `node` can have read when `boot` made a write with the time `wall_ms`, if that is later.
-    /// For a node that has not been met since, the fastest of the others stands in.
+    /// Until that node is met, the fastest of the others stands in.
     pub(super) fn corrected(
         &self,
         (boot, incarnation): (BootId, u64),
@@ -144,10 +162,15 @@ impl Lags {
         for (index, stretch) in stretches().skip(first).enumerate() {
             steps += if index > 0 { stretch.step_ms } else { 0 };
             if let Some(lag) = stretch.lags_ms.get(&node) {
-                most = steps + lag;
+                most = most.max(steps + lag);
                 break;
             }
-            most = most.max(steps + stretch.lags_ms.values().max().unwrap_or(&0));
+            most = most.max(steps + stretch.most_ms);
+        }
+        // If that leaves the clock behind its own earlier readings, those that it has met are slow too.
+        let earlier = stretches().take(first).map(|it| it.from_ms).max();
+        if earlier > Some(stretches().nth(first)?.from_ms + most + TOLERANCE_MS) {
+            return Some(u64::MAX);
         }
         (most > 0).then(|| wall_ms + most + 2 * DELAY_MS)
     }

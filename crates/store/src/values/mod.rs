@@ -50,6 +50,8 @@ pub struct ValueTable {
     refined: RefinedCopies,
     overtaken: u64,
     pub lags: Lags,
+    /// The proxy run that has got a [barrier](rescue) last, and the deletion of that.
+    last_barrier: Option<(RunNo, crate::Current)>,
 }
 
 impl ValueTable {
@@ -63,6 +65,7 @@ impl ValueTable {
             refined: RefinedCopies::default(),
             overtaken: 0,
             lags: Lags::default(),
+            last_barrier: None,
         }
     }
 
@@ -76,7 +79,7 @@ impl ValueTable {
         // Steps take turns with commits, so that no commit has to save many steps' entries.
         self.contested.wants_commit()
             || !self.put_off.is_empty()
-            || self.prefixes.iter().any(DeletedPrefixes::is_sweeping)
+            || self.prefixes.iter().any(DeletedPrefixes::can_go_on)
     }
 
     pub(super) fn begin_commit(&mut self) {

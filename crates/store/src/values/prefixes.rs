@@ -30,6 +30,8 @@ pub(super) struct DeletedPrefixes {
     index: BTreeMap<Box<str>, (String, BTreeMap<NodeId, Current>)>,
     /// The prefixes that are being swept, each with the key from which that goes on.
     sweeps: BTreeMap<Box<str>, String>,
+    /// The same for the sweeps that wait for room to [rescue](super::rescue) a value. Each step tries them again.
+    stalled: BTreeMap<Box<str>, String>,
     /// The keys that have a conflict only because of these deletions.
     pub(super) conflicts: BTreeSet<Box<str>>,
 }
@@ -44,10 +46,15 @@ impl DeletedPrefixes {
         if deletions.is_empty() {
             self.index.remove(prefix);
         }
+        self.stalled.remove(prefix);
         self.sweeps.insert(prefix.into(), prefix.into());
     }
 
-    pub(super) fn is_sweeping(&self) -> bool {
+    fn is_sweeping(&self) -> bool {
+        self.can_go_on() || !self.stalled.is_empty()
+    }
+
+    pub(super) fn can_go_on(&self) -> bool {
         !self.sweeps.is_empty()
     }
 
@@ -130,6 +137,8 @@ impl Store {
     /// Goes on with a type's sweeps, as far as `budget` goes. Returns the values that this node must write again.
     pub fn sweep(&mut self, kind: TypeId, budget: &mut EntryBudget) -> Vec<Content> {
         let mut again = Vec::new();
+        let DeletedPrefixes { sweeps, stalled, .. } = &mut self.values.prefixes[kind.index()];
+        sweeps.append(stalled);
         while let Some((prefix, from)) = self.values.prefixes[kind.index()].sweeps.pop_first() {
             let (mut entries, mut next) = (Vec::new(), None);
             let mut last = None;
@@ -143,10 +152,13 @@ impl Store {
                 entries.extend((!self.follows_prefixes(kind, key, entry)).then(|| (key.to_owned(), entry)));
             }
             // What this step removes of the prefix's own deletions does not make it begin anew.
-            entries.into_iter().for_each(|(key, entry)| self.sweep_entry(kind, &key, entry, &mut again));
-            let sweeps = &mut self.values.prefixes[kind.index()].sweeps;
+            let unswept =
+                entries.into_iter().find(|(key, entry)| !self.sweep_entry(kind, key, *entry, &mut again));
+            let DeletedPrefixes { sweeps, stalled, .. } = &mut self.values.prefixes[kind.index()];
             sweeps.remove(&prefix);
-            if let Some(next) = next {
+            if let Some((key, _)) = unswept {
+                stalled.insert(prefix, plain_key(&key).to_owned());
+            } else if let Some(next) = next {
                 sweeps.insert(prefix, next);
                 break;
             }
@@ -161,18 +173,23 @@ impl Store {
             && self.deletions_over(kind, key).all(|(_, deletion)| follows(deletion.version))
     }
 
-    fn sweep_entry(&mut self, kind: TypeId, key: &str, entry: Current, again: &mut Vec<Content>) {
+    /// Returns false if the entry must wait for room.
+    fn sweep_entry(&mut self, kind: TypeId, key: &str, entry: Current, again: &mut Vec<Content>) -> bool {
         let origin = self.rank(entry).1;
         // A read that has found damage may have changed the table.
         if self.current(kind, key, origin) != Some(entry) {
-            return;
+            return true;
         } else if let Some(deleter) = self.prefix_deleter(kind, (key, entry)) {
+            if self.lacks_room_to_rescue(key, entry) {
+                return false;
+            }
             self.rescue(key, entry);
             self.set_current(kind, key, origin, None);
             if self.entries_of_key(kind, plain_key(key)).next().is_none() {
                 self.values.digests.forget_key(plain_key(key));
             }
-            return self.give_way(key, entry, deleter, again);
+            self.give_way(key, entry, deleter, again);
+            return true;
         }
         self.review_prefix_conflict(kind, key);
         if self.hold.is_none()
@@ -180,6 +197,7 @@ impl Store {
         {
             self.refined_copy(entry);
         }
+        true
     }
 
     /// Whether a teammate's deletion of a prefix, or one of another boot, must wait before it is entered. It could remove a held
@@ -195,7 +213,11 @@ impl Store {
             return true;
         }
         again.extend(self.sweep(kind, budget));
-        self.values.put_off.extend(self.is_sweeping(kind).then_some(no));
+        if self.prefixes(kind).can_go_on() {
+            self.values.put_off.insert(no);
+        } else if self.is_sweeping(kind) {
+            self.wait_for_room(no);
+        }
         self.is_sweeping(kind)
     }
 

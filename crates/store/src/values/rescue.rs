@@ -5,20 +5,27 @@
 //! [conflict](super::conflicts). It cannot be let win, since the deletion may have removed a teammate's reply to it.
 //!
 //! Invariants:
-//! - With any clocks, no value is rescued that the deleter had, and no copy is shown beside the deletion but as a conflict.
+//! - With any clocks, no value is rescued that the payload covers, and no copy is shown beside the deletion but as a conflict.
 //! - The commit that removes a value has its copy.
+//! - No node enters a copy without the deletion. In each proxy run a *barrier* precedes it, at which entering waits for that.
 
 use bytes::Bytes;
+use rille_log::RunNo;
 use rille_types::{BootId, FILE_NOTES, NodeId, TypeId, Version};
+use rille_wire::key::first_key;
 use rille_wire::{Ancestry, RecordId, RunName};
 
 use super::tombstone::{deleted_key, plain_key};
+use crate::deltas::payload::Payload;
 use crate::record::Content;
 use crate::table::{self, Current};
 use crate::{Stage, Store};
 
 /// The end of each of the teammates' runs: its origin, its last boot, and the offset in that.
 type HeardEnds = Vec<(NodeId, BootId, u64)>;
+
+/// A barrier is an empty record with the version of a deletion. Its key is this and the prefix, which no table takes.
+const BARRIER: &str = "\0after ";
 
 impl Store {
     /// Compares the clocks that teammates have told with this node's, in the commit that begins.
@@ -48,11 +55,39 @@ impl Store {
         deletions.any(|(prefix, it)| self.rank_of(prefix, it).spares(self.rank_of(key, value)))
     }
 
+    /// Appends a barrier to a proxy run, if the `copy` that is to follow is rescued and the last barrier is for another deletion.
+    pub(super) fn append_barrier(&mut self, no: RunNo, copy: &Content) {
+        let rank =
+            self.rank_of(&copy.key, Current { version: copy.version.into(), run: no, start: 0, end: 0 });
+        let mut deletions = self.deletions_over(self[no].name.kind, &copy.key);
+        let Some((key, deletion)) = deletions.find(|(key, it)| self.rank_of(key, *it).spares(rank)) else {
+            return;
+        };
+        drop(deletions);
+        let (key, version) = (format!("{BARRIER}{}", first_key(key)), deletion.version.number());
+        if self.values.last_barrier.replace((no, deletion)) != Some((no, deletion)) {
+            self.append(no, &Content { key, version, payload: Payload::plain(Bytes::new()) });
+        }
+    }
+
+    /// Whether a record is a barrier whose deletion the table lacks.
+    pub(super) fn is_closed_barrier(&self, kind: TypeId, Content { key, version, .. }: &Content) -> bool {
+        let highest = |prefix| self.prefix_deletion(kind, prefix).map(|it| it.version);
+        key.strip_prefix(BARRIER).is_some_and(|prefix| highest(prefix) < Some((*version).into()))
+    }
+
     /// Whether teammates' deletions of prefixes must wait until it is known which own values are the last: a lost past, or an own
     /// such deletion, may have replaced them.
     pub(super) fn is_unfit_to_rescue(&self, kind: TypeId) -> bool {
         self.values.lags.has_any()
             && (self.hold_stage() == Some(Stage::Start) || self.versions.is_prefix_pending(kind))
+    }
+
+    /// Whether an entry is to be rescued once compaction has freed the room of earlier ones. That needs the log's reserve.
+    pub(super) fn lacks_room_to_rescue(&mut self, key: &str, entry: Current) -> bool {
+        let bytes = self.with_bases(entry).map(|place| place.end - place.start).sum::<u64>();
+        let kept = self.room_kept_from_copies().max(self.log.reserve()) + 2 * Self::room_for_key(key);
+        self.disk_room() <= kept + bytes && self.rescued_version(key, entry).is_some()
     }
 
     /// Copies an `entry` of a record's key that is about to give way to a deletion, if it is to be rescued.
@@ -109,13 +144,13 @@ impl Store {
             >= Some(deletion.version.wall_ms())
     }
 
-    /// Whether the node that made a deletion may have heard of an own write by then.
+    /// Whether the node that made a deletion is known to have heard of an own write by then.
     fn had_heard(&mut self, deletion: Current, write: Current) -> bool {
-        let RunName { kind, origin: deleter, .. } = self[deletion.run].name;
+        let kind = self[deletion.run].name.kind;
         let payload = self.fetch(deletion).and_then(|content| content.payload.open());
-        // Format 6 has no such payload, and neither has the copy that a full node makes.
+        // Format 6 has no such payload, and neither has the copy that a full node makes. The clocks then decide alone.
         let Some(heard) = payload.and_then(|bytes| postcard::from_bytes::<HeardEnds>(&bytes).ok()) else {
-            return self[write.run].ack(deleter).to >= write.end;
+            return false;
         };
         heard.into_iter().filter(|(origin, ..)| *origin == self.me).any(|(origin, boot, seq)| {
             let end = self.locate(RecordId { kind, origin, boot, seq });

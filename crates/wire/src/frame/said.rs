@@ -8,7 +8,7 @@ pub struct Said {
     /// A boot writes a run of each type, and they mostly follow the runs of one other boot.
     boots: Vec<(NodeId, BootId, Option<BootId>)>,
     /// The digests of the sender's node list and types, its word on itself and its wall clock, as the last echo gave them.
-    pub digests: Option<([u32; 2], [u64; 2])>,
+    pub digests: Option<([u32; 2], [u64; 3])>,
 }
 
 impl Said {

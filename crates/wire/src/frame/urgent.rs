@@ -50,6 +50,8 @@ pub struct Greeting {
     pub holds: [u32; 2],
     /// The sender's wall clock, or 0 if it has yet to read that. It is rounded down on the wire.
     pub wall_ms: u64,
+    /// How far that is behind the fastest clock that it has met.
+    pub lag_ms: u64,
 }
 
 impl Greeting {
@@ -58,7 +60,7 @@ impl Greeting {
     /// Set there if it names a hold.
     const HAS_HOLDS: u64 = 8;
     /// The unit of the wall clock, in which today's date takes five bytes.
-    const WALL_TICK_MS: u64 = 64;
+    const WALL_TICK_MS: u64 = 128;
 
     /// What it says of the sender, which a frame gives once, and what it says of the node.
     fn words(&self) -> [u64; 2] {
@@ -72,16 +74,32 @@ impl Greeting {
         [sender, self.top << 1 | u64::from(self.has_met)]
     }
 
-    fn from_words([sender, node]: [u64; 2], retired: NodeSet, holds: [u32; 2], wall_ms: u64) -> Self {
+    fn from_words(
+        [sender, node]: [u64; 2],
+        retired: NodeSet,
+        holds: [u32; 2],
+        [wall_ms, lag_ms]: [u64; 2],
+    ) -> Self {
         let (epoch, is_new, is_behind) = (sender >> 4, sender & 2 != 0, sender & 1 != 0);
-        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired, holds, wall_ms }
+        Self {
+            top: node >> 1,
+            has_met: node & 1 != 0,
+            epoch,
+            is_new,
+            is_behind,
+            retired,
+            holds,
+            wall_ms,
+            lag_ms,
+        }
     }
 }
 
 impl Echo {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let (digests, [sender, past]) = ([self.roster_digest, self.types_digest], self.greeting.words());
-        let words = [sender, self.greeting.wall_ms / Greeting::WALL_TICK_MS];
+        let [wall, lag] = [self.greeting.wall_ms, self.greeting.lag_ms].map(|ms| ms / Greeting::WALL_TICK_MS);
+        let words = [sender, wall * 2 + u64::from(lag > 0), lag];
         let has_digests = said.digests.replace((digests, words)) != Some((digests, words));
         out.extend([ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, past > 0]), self.node.0]);
         out.extend(self.boot.0);
@@ -89,7 +107,7 @@ impl Echo {
         out.put_varint(self.held_micros / TICK_MICROS);
         if has_digests {
             out.extend(digests.map(u32::to_le_bytes).as_flattened());
-            words.into_iter().for_each(|word| out.put_varint(word));
+            words.into_iter().take(2 + usize::from(lag > 0)).for_each(|word| out.put_varint(word));
         }
         if past > 0 {
             out.put_varint(past);
@@ -110,16 +128,18 @@ impl Echo {
         let (node, boot) = (take_node(input)?, input.boot()?);
         let (stamp, held_micros) = (Time(take_micros(input)?), take_micros(input)?);
         if has_digests {
-            said.digests = Some(([input.u32()?, input.u32()?], [input.varint()?, input.varint()?]));
+            let (digests, sender, wall) = ([input.u32()?, input.u32()?], input.varint()?, input.varint()?);
+            said.digests = Some((digests, [sender, wall, if wall % 2 == 1 { input.varint()? } else { 0 }]));
         }
-        let ([roster_digest, types_digest], [sender, wall]) = said.digests?;
-        let wall_ms = Some(wall).filter(|wall| wall >> 48 == 0)? * Greeting::WALL_TICK_MS;
+        let ([roster_digest, types_digest], [sender, wall, lag]) = said.digests?;
+        let clock =
+            ((wall | lag) >> 48 == 0).then(|| [wall / 2, lag].map(|it| it * Greeting::WALL_TICK_MS))?;
         let past = if has_past { input.varint_of(u64::BITS)? } else { 0 };
         let has_retired = past > 0 && sender & Greeting::HAS_RETIRED != 0;
         let retired = if has_retired { take_nodes(input)? } else { NodeSet::EMPTY };
         let mut hold =
             || if sender & Greeting::HAS_HOLDS == 0 { Some(0) } else { input.varint()?.try_into().ok() };
-        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?], wall_ms);
+        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?], clock);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }
