@@ -23,7 +23,7 @@ def open_tests() -> set[str]:
     ]
     sources = "".join(path.read_text() for path in ROOT.glob("crates/*/**/*.rs"))
     functions = re.findall(r"^ *#\[should_panic.*\n *fn (\w+)", sources, re.MULTILINE)
-    return {*names("open"), *variants("fixed", "Open variants"), *scenarios, *functions}
+    return {*names("open"), *names("heavy"), *variants("fixed", "Open variants"), *scenarios, *functions}
 
 
 def test_each_open_test_has_a_row() -> None:

@@ -278,6 +278,15 @@ class Node:
         """Writes a record that starts with the time of the call."""
         return self.client.write(kind, key, struct.pack("d", now()) + os.urandom(size - 8))
 
+    def offer(self, kind: str, key: str = "") -> None:
+        """As `write`, for a script that counts a refused record among those that never come."""
+        import rille
+
+        try:
+            self.write(kind, key)
+        except rille.OverRate as refusal:
+            print(f"{self.name} refuses a {kind}: {refusal}")
+
     def watch(self, kind: str) -> list:
         """A list that grows by (origin, key, written, delivered, size) for each record of a teammate's."""
         import rille

@@ -1,0 +1,9 @@
+# A paused node refuses a healthy client's write (open)
+
+**Found by** a model tester.
+
+**How it showed.** After a pause of 11 s, one of eight writes of 12 MB was refused.
+
+**Cause,** from reading. `Allowance::unless_stalled` counts the node's own pause against the client.
+
+**Test.** `tests/bugs/open/paused-node-refuses-writes-of-healthy-client.py`.

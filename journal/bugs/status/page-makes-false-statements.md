@@ -1,0 +1,24 @@
+# The team's page makes false statements (open)
+
+**Found by** a model tester.
+
+**How it showed.** It was watched in Chromium, with real nodes of 0.8.0.
+
+| steps | the page says |
+| --- | --- |
+| A rover sleeps, and the team takes up a revision. | "There has been no sign of" it, and not that it lacks the revision. |
+| A rover is heard one way for 100 s, and then sleeps. | It was last heard 100 s earlier than status says, or never. |
+| In a line of 18 relays, one sleeps, a rover behind it dies, and the relay wakes. | The rover is up, for 8 to 12 s. So it is for 2 s after a pause of the page's node. |
+| The page's node cannot send. | All others are deaf, and it is up. |
+| All frames to the page's node are blocked. | For 7 s, the same nodes are out of reach and in reach. |
+| A far rover wakes. | 36 s after its row says "up", relays still say "out of reach" of it. |
+| A rover that was sending a file is retired. | For 2 s, a healthy node should be brought into range or retired. |
+| Six of 20 neighbours stop at once. | 58 of their 84 links are gone. |
+
+Smaller things: a file for a recipient without power is "0%, receiving". A pending revision or retirement is listed as a task. A long task name pushes the holders out of view.
+The chart of backlogs draws eight nodes, with no note. `rille view` on a wrong directory ignores `--patience`. The report of `rille sim --html` mixes units, and green has no key.
+
+**Cause,** from reading. A node forgets `last_linked` when it reopens (`link_state` in `crates/core/src/node/bulletins/own.rs`). `LostLink::silence` counts from when both directions last worked.
+Links from before a break still count as current (`spoken` in `crates/view/src/reach.rs`). A node names at most four lost links. The others are not traced.
+
+**Test.** None.

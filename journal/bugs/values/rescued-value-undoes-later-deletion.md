@@ -1,0 +1,9 @@
+# A value that is rescued from a deleted prefix undoes a later deletion of its key (open)
+
+**Found by** a model tester.
+
+**How it showed.** A scout deleted a slow rover's value. After the rover had met the deleter of the prefix, the scout gave the value again, with no conflict, in 6 of 7 runs. 0.8.0 did not.
+
+**Cause,** from reading. [The rescued copy](prefix-deletion-removes-later-writes-of-slow-clock.md) has the version just below the prefix's deletion. To a node that lacks that deletion it is an ordinary value, which beats every lower reply.
+
+**Test.** `tests/bugs/open/rescued-value-undoes-later-deletion.py`.

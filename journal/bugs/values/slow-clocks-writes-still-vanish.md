@@ -1,0 +1,9 @@
+# A deleted prefix removes a slow clock's later writes, though their writer hears of it (open)
+
+**Found by** a model tester.
+
+**How it showed.** A rover woke 10 s behind, and wrote under a deleted prefix. Its wait said replicated, and no node had the value. The deletion had come by a carrier that was as slow, from a deleter that had woken as slow, or after the rover's next boot had the right time.
+
+**Cause,** from reading. [The rescue](prefix-deletion-removes-later-writes-of-slow-clock.md) goes by the writer's own lag behind the deleter, which none of these shows. `Lags::corrected` also discards a known lag once the clock has been set.
+
+**Test.** `tests/bugs/open/slow-clocks-writes-still-vanish.py`.
