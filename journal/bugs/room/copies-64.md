@@ -6,4 +6,4 @@
 
 **Cause,** from reading. A full observer prunes what a keeper in reach has (`passed_by_observer` in `crates/store/src/room/passing.rs`), and the observer behind it skips that. Why it does not wait for a recall from the writer is not traced.
 
-**Test.** `crates/sim/tests/open/copies-64.toml`.
+**Test.** `copies-64.toml` and `copies-61.toml` in `crates/sim/tests/open`.

@@ -24,7 +24,7 @@ for node in a, b:
     line = f"echo {0 if CONTROL else 1 if STRICT else 2} | tee /proc/sys/net/ipv4/conf/*/rp_filter"
     subprocess.run(["nsenter", "-t", str(node.pid), "-n", "sh", "-c", line], check=True, capture_output=True)
 seen = [a.start().watch("warning"), b.start().watch("warning")]
-need(wait(lambda: a.links()["b"], 90), "the nodes do not meet")
+need(wait(lambda: a.links()["b"], 20), "the nodes do not meet")
 time.sleep(3)
 if STRICT:
     air.set("wlan0", up="--both" in sys.argv)
@@ -33,7 +33,7 @@ else:
 time.sleep(3)
 findings = b.watch("finding")
 for _ in range(60):
-    a.offer("warning"), b.offer("warning"), a.write("finding", size=10_000), time.sleep(0.5)
+    a.write("warning"), b.write("warning"), a.write("finding", size=10_000), time.sleep(0.5)
 time.sleep(1)
 in_time = sum(delivered - written < 0.5 for got in seen for _, _, written, delivered, _ in got)
 verdict(
