@@ -15,6 +15,8 @@ import rille
 from store_lab import CONTROL, Team, now, verdict
 
 KEYS, draw = 200, random.Random(201)
+# From here on it draws the writes that first showed the bug.
+draw.getrandbits(288)
 team = Team(
     4,
     {"s": dict(policy="latest", urgency="time-sensitive", expiry="1h")},
