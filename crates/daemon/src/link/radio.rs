@@ -129,7 +129,7 @@ impl Carrier for RadioLink {
         let datagram = route.datagram(transmit);
         let mut used = Vec::<Path>::new();
         let mut paths = route.paths(now, transmit.to, transmit.bytes.bulk > 0);
-        if !route.is_linked(transmit.to) {
+        if route.is_unanswered(now, transmit.to) {
             let other = |path: &Path| self.interfaces[path.interface].other_source(route, *path);
             paths.extend(Vec::from_iter(paths.iter().filter_map(other)));
         }

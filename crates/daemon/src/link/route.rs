@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 
 use rille_core::{FrameBytes, Sender, Transmit};
 use rille_radio::datagram::{self, Usage};
@@ -11,6 +12,9 @@ use rille_types::{Address, Host, NodeId, NodeSet, Time, Transport};
 use super::names::HostName;
 use super::peers::Peer;
 use super::socket::has_route;
+
+/// Nodes that are in range have met by then. Frames from a second source could mislead them before.
+const MEETING: Duration = Duration::from_secs(3);
 
 /// An address, and which of the node's interfaces leads to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +46,8 @@ pub struct Route {
     /// The teammates that are listed, or have been heard or sighted.
     peers: BTreeMap<NodeId, Peer>,
     linked: NodeSet,
+    /// When the first frame left after that last changed.
+    relinked_at: Option<Time>,
 }
 
 impl Route {
@@ -53,7 +59,7 @@ impl Route {
             }
             _ => BTreeMap::new(),
         };
-        Self { transport, me, radio, has_direct, peers, linked: NodeSet::EMPTY }
+        Self { transport, me, radio, has_direct, peers, linked: NodeSet::EMPTY, relinked_at: None }
     }
 
     /// The name of each interface. If the transport names none, there is one without a name.
@@ -116,8 +122,10 @@ impl Route {
         matches!(&self.transport, Transport::Unicast { addresses, .. } if addresses.contains_key(&self.me))
     }
 
-    pub fn is_linked(&self, node: Option<NodeId>) -> bool {
-        node.is_some_and(|node| self.linked.contains(node))
+    /// Whether `node` has no link, although the host's choice of a source has had its time.
+    pub fn is_unanswered(&mut self, now: Time, node: Option<NodeId>) -> bool {
+        now >= *self.relinked_at.get_or_insert(now) + MEETING
+            && node.is_none_or(|node| !self.linked.contains(node))
     }
 
     /// The IPv4 address that the team file gives this node.
@@ -162,6 +170,7 @@ impl Route {
     /// Takes the teammates that are heard, and say that they hear this node.
     pub fn set_linked(&mut self, linked: NodeSet) {
         if std::mem::replace(&mut self.linked, linked) != linked {
+            self.relinked_at = None;
             self.peers.iter_mut().for_each(|(node, peer)| peer.is_linked = linked.contains(*node));
         }
     }
