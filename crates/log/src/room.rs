@@ -68,6 +68,8 @@ pub struct Usage {
     /// The disk's free space, and the room that the tail has beyond its length.
     free: u64,
     pub ahead: u64,
+    /// The free space when `files` were last true. A running commit takes some before it is counted there.
+    settled_free: u64,
     /// Whether the free space was looked at while the running commit had an older figure.
     pub free_is_stale: bool,
     /// The part of the budget that compaction and checkpoints need, and that callers are not offered.
@@ -167,6 +169,9 @@ impl Log {
     pub fn refresh_room(&mut self) {
         self.count_files();
         self.usage.free = self.disk.free_space().map_or(self.usage.free, |free| free + self.usage.ahead);
+        if self.writer.is_some() {
+            self.usage.settled_free = self.usage.free;
+        }
         self.limits.follow(&self.usage);
         match &mut self.writer {
             Some(writer) => {
@@ -185,7 +190,7 @@ impl Log {
 
     /// That, and all that other files leave of the disk.
     pub fn share_of_disk(&self) -> u64 {
-        self.usage.free.saturating_add(self.used())
+        self.usage.settled_free.saturating_add(self.used())
     }
 
     /// What the files may take.
@@ -274,6 +279,7 @@ impl Log {
             files: self.store.catalog.footprint() + writer.footprint(),
             reserve: writer.reserve.size(),
             free: writer.free + ahead,
+            settled_free: writer.free + ahead,
             ahead,
             free_is_stale: false,
             headroom: segment + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
