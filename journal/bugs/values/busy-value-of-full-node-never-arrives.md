@@ -8,4 +8,4 @@
 
 **Fix.** A short node voids a record only once a teammate is past it or its successor.
 
-**Test.** `tests/bugs/fixed/busy-value-of-full-node-never-arrives.py`.
+**Test.** `a_full_node_finishes_versions_of_a_key_that_it_rewrites_faster_than_they_cross`.
