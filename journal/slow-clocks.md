@@ -39,7 +39,8 @@ A lag errs on the high side, since that costs only a needless conflict.
 
 ## What it costs
 
-- Five bytes in each frame with an echo, about ten in a prefix's deletion for each teammate that has written the type, and 64 small entries in the table.
+- With the lag in the echo, seeds 7350397 and 7360038 of `--focus prefixes` refuse three time-sensitive writes each with air to spare, which they did not before. That is two of 700, and is not traced.
+- Five bytes in each frame with an echo, up to ten from a slow node, about ten in a prefix's deletion for each teammate that has written the type, and 64 small entries in the table.
 - A program must write the key again to make the value current.
 - A full node refuses mission-critical writes for up to a second while it rescues, and may keep values that the deleter had as conflicts.
 - A barrier of about 30 bytes stays in each proxy run that has had copies for a deletion.

@@ -36,14 +36,16 @@ impl Store {
     pub fn capacity(&self, said: Capacity) -> Capacity {
         let bytes = self.disk_for_names();
         let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
-        let fresh = || Some(bytes / 8 * 7).filter(|_| bytes < SMALL_DISK);
+        let fresh = || Some(bytes / 64 * 63).filter(|_| bytes < SMALL_DISK);
         let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
         Capacity { budget: self.schema.team.disk_budget, disk }
     }
 
-    /// Their checkpoints must be rewritten without the part of the reserve that is only for commits.
+    /// Their checkpoints must be rewritten without the part of the reserve that is only for commits. Between rewrites they take half
+    /// as much, beside the whole reserve and the tail's room, or no segment is sealed. A few names fit in any case.
     fn disk_for_names(&self) -> u64 {
-        self.log.free_space().saturating_add(self.log.used()).saturating_sub(self.log.kept_reserve())
+        let (disk, kept) = (self.log.share_of_disk(), self.log.kept_reserve());
+        disk.saturating_sub(kept).min(disk.saturating_sub(3 * kept).saturating_mul(2).max(kept))
     }
 
     /// What the log has, and may still take.
@@ -68,14 +70,15 @@ impl Store {
     /// The offset from which received claim messages are refused for want of room, if there is one.
     pub(super) fn claims_limit(&self, no: RunNo) -> Option<u64> {
         let run = &self[no];
+        let in_step =
+            || self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned)) + self.claims_window();
         match () {
             () if !self.is_full(Class::MissionCritical) => None,
             // A window may pass any budget, since it has the votes that free it.
-            () if self.is_full(Class::Claims) && self.log.is_disk_the_limit() => Some(run.prefix()),
-            () => Some(
-                self.acked_in_range(no).clamp(run.pruned, run.prefix().max(run.pruned))
-                    + self.claims_window(),
-            ),
+            () if !self.log.is_disk_the_limit() => Some(in_step()),
+            () if self.is_full(Class::Claims) => Some(run.prefix()),
+            // A disk cannot be passed, so no window comes before the last is pruned. That paces this node's rounds too.
+            () => Some(in_step().min(run.pruned + 2 * (self.claims_window() + SNAPSHOT_SPACING))),
         }
     }
 
