@@ -35,6 +35,7 @@ A lag errs on the high side, since that costs only a needless conflict.
 - A node that got the copy before the deletion showed it as a value, in place of its own reply or deletion. That had been thought too rare to matter, and happened in six runs of seven. A *barrier* now precedes the copies in a proxy run, and entering waits there for the deletion.
 - Writes were still lost if the deletion came from a node that was as slow, or if only a third node had shown the lag. So an echo also tells its sender's lag, for one hop, and a later comparison never lowers a lag. A clock that is behind its own earlier readings, even once corrected, has every unheard value rescued.
 - A full node wrote copies faster than compaction freed their originals, ran out of disk and stayed down. A sweep now waits while only the log's reserve is left. With a higher limit, compaction never began, since keys in their order free a little of every segment. With a lower one it had no room to work.
+- A sweep that waited at one value never reached the teammates' values behind it, whose removal would have made the room. It now goes on removing those. Going on with the rescues too left a 256 MiB disk refusing mission-critical writes for the 25 s watched.
 - A clock that stepped back in a short outage went unnoticed until the next echo. Teammates' clocks are now kept for the boot, and compared at each commit.
 
 ## What it costs

@@ -30,8 +30,8 @@ pub(super) struct DeletedPrefixes {
     index: BTreeMap<Box<str>, (String, BTreeMap<NodeId, Current>)>,
     /// The prefixes that are being swept, each with the key from which that goes on.
     sweeps: BTreeMap<Box<str>, String>,
-    /// The same for the sweeps that wait for room to [rescue](super::rescue) a value. Each step tries them again.
-    stalled: BTreeMap<Box<str>, String>,
+    /// For each prefix, the first key that its sweep has left for want of room to [rescue](super::rescue) it, and the room that this takes.
+    stalled: BTreeMap<Box<str>, (String, u64)>,
     /// The keys that have a conflict only because of these deletions.
     pub(super) conflicts: BTreeSet<Box<str>>,
 }
@@ -137,8 +137,11 @@ impl Store {
     /// Goes on with a type's sweeps, as far as `budget` goes. Returns the values that this node must write again.
     pub fn sweep(&mut self, kind: TypeId, budget: &mut EntryBudget) -> Vec<Content> {
         let mut again = Vec::new();
+        let room = self.room_to_rescue();
         let DeletedPrefixes { sweeps, stalled, .. } = &mut self.values.prefixes[kind.index()];
-        sweeps.append(stalled);
+        sweeps.extend(
+            stalled.extract_if(.., |_, (_, bytes)| *bytes < room).map(|(prefix, (key, _))| (prefix, key)),
+        );
         while let Some((prefix, from)) = self.values.prefixes[kind.index()].sweeps.pop_first() {
             let (mut entries, mut next) = (Vec::new(), None);
             let mut last = None;
@@ -152,13 +155,18 @@ impl Store {
                 entries.extend((!self.follows_prefixes(kind, key, entry)).then(|| (key.to_owned(), entry)));
             }
             // What this step removes of the prefix's own deletions does not make it begin anew.
-            let unswept =
-                entries.into_iter().find(|(key, entry)| !self.sweep_entry(kind, key, *entry, &mut again));
+            let mut unswept = self.values.prefixes[kind.index()].stalled.remove(&prefix);
+            for (key, entry) in entries {
+                // What follows may free the room. Rescues keep their order, or they would take it.
+                let must_follow = unswept.is_some() && self.rescued_version(&key, entry).is_some();
+                if must_follow || !self.sweep_entry(kind, &key, entry, &mut again) {
+                    unswept.get_or_insert((plain_key(&key).to_owned(), self.bytes_to_rescue(&key, entry)));
+                }
+            }
             let DeletedPrefixes { sweeps, stalled, .. } = &mut self.values.prefixes[kind.index()];
             sweeps.remove(&prefix);
-            if let Some((key, _)) = unswept {
-                stalled.insert(prefix, plain_key(&key).to_owned());
-            } else if let Some(next) = next {
+            stalled.extend(unswept.map(|unswept| (prefix.clone(), unswept)));
+            if let Some(next) = next {
                 sweeps.insert(prefix, next);
                 break;
             }

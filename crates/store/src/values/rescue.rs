@@ -85,9 +85,16 @@ impl Store {
 
     /// Whether an entry is to be rescued once compaction has freed the room of earlier ones. That needs the log's reserve.
     pub(super) fn lacks_room_to_rescue(&mut self, key: &str, entry: Current) -> bool {
-        let bytes = self.with_bases(entry).map(|place| place.end - place.start).sum::<u64>();
-        let kept = self.room_kept_from_copies().max(self.log.reserve()) + 2 * Self::room_for_key(key);
-        self.disk_room() <= kept + bytes && self.rescued_version(key, entry).is_some()
+        self.room_to_rescue() <= self.bytes_to_rescue(key, entry)
+            && self.rescued_version(key, entry).is_some()
+    }
+
+    pub(super) fn room_to_rescue(&self) -> u64 {
+        self.disk_room().saturating_sub(self.room_kept_from_copies().max(self.log.reserve()))
+    }
+
+    pub(super) fn bytes_to_rescue(&self, key: &str, entry: Current) -> u64 {
+        self.with_bases(entry).map(|place| place.end - place.start).sum::<u64>() + 2 * Self::room_for_key(key)
     }
 
     /// Copies an `entry` of a record's key that is about to give way to a deletion, if it is to be rescued.
@@ -110,7 +117,7 @@ impl Store {
         }
     }
 
-    fn rescued_version(&mut self, key: &str, value: Current) -> Option<Version> {
+    pub(super) fn rescued_version(&mut self, key: &str, value: Current) -> Option<Version> {
         let RunName { kind, origin, .. } = self[value.run].name;
         if origin != self.me || !self.values.lags.has_any() || deleted_key(key).is_some() {
             return None;
