@@ -6,6 +6,6 @@
 
 **Cause.** The sweep stopped at that value.
 
-**Fix.** It goes on removing what needs no rescue, and returns to that value once there is room.
+**Fix.** It goes on removing what needs no rescue, and returns to that value once there is room. Open (`--two`): a teammate's next deletion of a prefix waits for that sweep, though it would free the room. 0.8.0 freed it, and lost the value.
 
 **Test.** `tests/bugs/fixed/stalled-rescue-keeps-deleted-prefix.py`.

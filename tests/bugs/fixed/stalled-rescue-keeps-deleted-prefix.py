@@ -4,11 +4,14 @@
 The rover, 20 minutes behind, holds 20 MB of the lander's tiles under `a/`. Apart, the lander deletes `a/` and writes `end`. The rover writes 1 MB as `a/0`, and
 another program leaves half a MiB of its disk free. It meets the lander.
 Expected: the tiles' room is freed, so the rover takes findings again, and gets `end`. With `--control` its clock is right.
+With `--two` the rover's value is under another prefix, which the lander deletes first.
 """
+# Open variants: --two
 
 import os
 import shutil
 import subprocess
+import sys
 import time
 
 import lab
@@ -39,6 +42,9 @@ team.received("n0", receipts[-1], "n1")
 team.stop("n2")
 team.groups()
 time.sleep(1)
+if "--two" in sys.argv:
+    os.environ["KEY"] = "b/0"
+    lander.delete_prefix("map", "b/")
 lander.delete_prefix("map", "a/")
 lander.write("map", "end", b"x")
 time.sleep(1)
@@ -61,7 +67,14 @@ team.groups(["n0", "n1"])
 is_freed = lab.until(lambda: team.used("n1") < before - 10_000_000, 30)
 time.sleep(3)
 read = rover.get("map", "end")
+is_kept = lab.until(
+    lambda: (
+        any(lander.get("map", os.environ.get("KEY", "a/0"))[:1])
+        or lander.get("map", os.environ.get("KEY", "a/0")).conflict
+    ),
+    10,
+)
 lab.verdict(
-    bool(is_freed and read.record),
-    f"{before} bytes, then {team.used('n1')}; a/tile-0: {bool(rover.get('map', 'a/tile-0').record)}; end: {bool(read.record)}, in_step {read.in_step}; takes a finding: {takes(50_000)}",
+    bool(is_freed and read.record and is_kept),
+    f"{before} bytes, then {team.used('n1')}; a/tile-0: {bool(rover.get('map', 'a/tile-0').record)}; end: {bool(read.record)}, in_step {read.in_step}; own value kept: {bool(is_kept)}; takes a finding: {takes(50_000)}",
 )
