@@ -1,4 +1,4 @@
-# A value that is rescued from a deleted prefix undoes a later deletion of its key (open)
+# A value that is rescued from a deleted prefix undoes a later deletion of its key
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. [The rescued copy](prefix-deletion-removes-later-writes-of-slow-clock.md) has the version just below the prefix's deletion. To a node that lacks that deletion it is an ordinary value, which beats every lower reply.
 
-**Test.** `tests/bugs/open/rescued-value-undoes-later-deletion.py`.
+**Fix.** A barrier precedes the copies in each proxy run, and entering waits there for the deletion. It keeps about 30 bytes.
+
+**Test.** `tests/bugs/fixed/rescued-value-undoes-later-deletion.py`.

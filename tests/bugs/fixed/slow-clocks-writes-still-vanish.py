@@ -7,7 +7,8 @@ The rover sleeps for 10 s, in which its clock stands still and the lander delete
 - `--deleter-sleeps`: from the lander, which has woken as slow as the rover.
 Expected: once all have met, each node has `a/k` as a value or a conflict. With `--control` the slow rover hears of it from the lander, whose clock is right.
 """
-# Variants: --set-at-boot, --deleter-sleeps, --1970
+# Variants: --set-at-boot, --1970
+# Open variants: --deleter-sleeps
 
 import sys
 import time
