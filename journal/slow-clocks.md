@@ -1,5 +1,13 @@
 # A slow clock under a deleted prefix
 
+**This design was taken out.** Its last form is 4be31134, and the bug is open. It came in as ac15e160, with the mends 71aa2ea3 and 1d57c262.
+
+- With 71aa2ea3, whose echoes are 5 to 10 bytes longer, three tests of the simulator failed that had passed before: a tail of retries reached its limit of 117 ms, and two meshes that their poses fill stalled.
+- A model's tests found three faults that 0.8.0 lacks. They were mended, but two corners stayed worse than 0.8.0, and the last mend had under 30 minutes of testing.
+- It still lost the write if the writer died first, or the deleter's clock fell as far behind.
+
+A next try should tell the clock in something rarer than an echo. The tests and scripts that the bugs' files name are in 4be31134.
+
 This adds to [prefixes.md](prefixes.md) and [conflicts.md](conflicts.md).
 
 ## The problem

@@ -983,6 +983,8 @@ The test that replaces it demands the same deliveries, but at once. It also dema
 An echo is five bytes longer, and the wire test that counts its bytes says so.
 The checker let a value's version rise only after a disk fault. It now also allows that for [a rescue](slow-clocks.md): if the clocks are wrong, a teammate has deleted a prefix of the key, and the version is the last of a millisecond.
 That is **eased in that case**. Every rule on which value wins is unchanged, and one of them refused the first design.
+Both changes went when that design was taken out.
+
 ## A write that is too large, on a node that may lack a revision
 
 The simulator, the runner and the audit allowed only `TooLarge` for a write above `max_bytes`. That answer [was wrong](bugs/waits/blank-disk-calls-new-recipient-invalid.md) where a lost revision may have raised the limit.
@@ -1006,3 +1008,12 @@ The checker lists only 25 faults of each promise, so a new kind can still hide b
 
 Seed 61 of the new focus `copies` came to show the open bug of `copies-64` once other changes had moved its frames. f13f1fa6 has that gap in the same team on another seed.
 It is now an open case, which allows a gap only at the last observer, so the loss that the seed was drawn for still fails it.
+
+## Saved requests in the search of endings
+
+The search was made to demand that a request which is saved after a recovery takes effect, and then failed. Beside the mend of the product, 5596b27b **eased that new rule:** it judges nothing until all requests from before the recovery have ended.
+A second model found that easing, and lost none of 88 such completions on real nodes. It has no replacement yet.
+
+## Scripts that CI does not play
+
+`idle-rover-misses-renamed-base` was written for a mend, but both builds take up to 45 s, which is its limit. It is in `tests/bugs/heavy`, with a row.

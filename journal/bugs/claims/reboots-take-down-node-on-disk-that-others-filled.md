@@ -1,10 +1,8 @@
 # Renewals use up the reserve of a disk that others have filled (open)
 
-**Found by** a model tester. With 2,000 short names the node stayed down at its fifth reboot, with 3,000 at the second, and with 300 not in 25. A sound rover's reboots take full teammates down too.
-0.8.0 does not show it on hardware with serial numbers, since it came with [renewing at every reboot](counterfeit-clone-shares-fencing-number.md).
+**Found by** a model tester. With names of 20 bytes and no budget, the node stayed down at the fifth reboot with 2,000 tasks. A budget makes the reserve smaller: with 16 MiB it was the seventh or eighth with 300 tasks, and the 44th with 30. With 4 MiB and 100 tasks a commit failed at the fifth.
+A sound rover's reboots take full teammates down too. 0.8.0 stayed up in each case, on hardware with serial numbers. Once there is room the nodes come back with all tasks.
 
-**Cause.** Each renewal takes about 600 bytes, and nothing is freed. By reading, that is as in [a tiny disk](claims-fill-tiny-disk.md): no segment is sealed while the disk has no free space, and claim messages are refused only when no room at all is left.
+**Cause.** Each renewal takes about 600 bytes, and no segment is freed while the disk has no free space. Claim messages are refused only when no room at all is left.
 
-**To try.** Open no rounds and take no claim messages below a fixed room on such a disk, and seal its tail when most of that is pruned. Neither was tried, for lack of time.
-
-**Test.** `reboots-take-down-node-on-disk-that-others-filled` is expected to fail.
+**Test.** `reboots-take-down-node-on-disk-that-others-filled` is expected to fail, also with `--budget` and `--teammates`.

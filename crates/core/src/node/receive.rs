@@ -140,7 +140,6 @@ impl Node {
         self.urgent.dating.sight(now, &mut self.store, envelope, items);
         if let Some(echo) = echo.filter(|echo| echo.boot == self.store.boot) {
             self.take_greeting(now, from, echo.greeting);
-            self.store.values.lags.hear(arrived, from, echo.greeting);
             self.urgent.take_echo(from, self.links[radio].session(from));
         }
         let mut full = None;

@@ -7,7 +7,7 @@ use rille_link::scheduler::{Grant, Reason, Reports, Sent, Traffic};
 use rille_types::{NodeId, Time};
 use rille_urgent::Filled;
 use rille_wire::intervals::{Class, Intervals};
-use rille_wire::{Draft, Envelope, Feedback, Greeting, Item, TICK_MICROS};
+use rille_wire::{Draft, Envelope, Feedback, Item, TICK_MICROS};
 
 use super::{Node, Transmit};
 
@@ -179,8 +179,7 @@ impl Node {
         let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now, radio) };
         let is_racing = self.urgent.is_racing(now, &self.links[radio]);
         self.links[radio].fill(now, grant.audience, echo_gap, is_racing, draft, |node, boot| {
-            let (wall_ms, lag_ms) = (self.store.values.lags.wall_ms(now), self.store.values.lags.lag_ms());
-            Greeting { wall_ms, lag_ms, ..self.urgent.hold.greeting(&self.store, node, boot) }
+            self.urgent.hold.greeting(&self.store, node, boot)
         });
         self.links.fill_report(now, radio, grant.audience, draft);
         // No part is of use to a listener that lacks the table, so parts must not keep it out.

@@ -48,7 +48,6 @@ mod retirement;
 mod revisions;
 mod roles;
 mod sleeps;
-mod slow_clocks;
 mod starts;
 mod status;
 mod subscribers;

@@ -44,10 +44,6 @@ pub struct Script {
     pub stuck_disks: Vec<usize>,
     /// What the wall clocks show. They stand still unless a test moves them.
     pub wall_ms: u64,
-    /// If so, they move with the time.
-    pub clocks_run: bool,
-    /// By how much some nodes' wall clocks are behind that.
-    pub lags_ms: BTreeMap<usize, u64>,
     commits: Vec<Option<Commit>>,
     boots: u64,
     /// The names of the clocks that have started again.
@@ -82,8 +78,6 @@ impl Script {
             slow_commits: false,
             stuck_disks: Vec::new(),
             wall_ms: 1,
-            clocks_run: false,
-            lags_ms: BTreeMap::new(),
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
             clocks: BTreeMap::new(),
@@ -215,14 +209,9 @@ impl Script {
         self.run(10);
     }
 
-    pub fn wall_of(&self, node: usize) -> u64 {
-        self.wall_ms - self.lags_ms.get(&node).unwrap_or(&0)
-    }
-
     /// Each node sends what is due, and makes one commit.
     pub fn step(&mut self) {
         self.now += STEP;
-        self.wall_ms += u64::from(self.clocks_run) * STEP.as_millis() as u64;
         for from in 0..self.nodes.len() {
             while let Some(transmit) = self.nodes[from].poll_frame(self.now) {
                 if !passes(&self.team, &transmit) {
@@ -239,17 +228,16 @@ impl Script {
             if self.stuck_disks.contains(&from) {
                 continue;
             }
-            let wall_ms = self.wall_of(from);
             let node = &mut self.nodes[from];
             let running = &mut self.commits[from];
             if !self.slow_commits {
-                *running = node.poll_commit(self.now, wall_ms);
+                *running = node.poll_commit(self.now, self.wall_ms);
             }
             if let Some(commit) = running.take() {
                 node.handle_commit(self.now, commit.run()).unwrap();
             }
             if self.slow_commits {
-                *running = node.poll_commit(self.now, wall_ms);
+                *running = node.poll_commit(self.now, self.wall_ms);
             }
             self.notices[from].extend(std::iter::from_fn(|| node.poll_notice()));
         }
@@ -296,8 +284,7 @@ impl Script {
             payload: payload.to_vec().into(),
             after: 0,
         };
-        let wall_ms = self.wall_of(node);
-        self.nodes[node].write(self.now, wall_ms, records.iter().map(write).collect())
+        self.nodes[node].write(self.now, self.wall_ms, records.iter().map(write).collect())
     }
 
     /// Returns once the records are saved.

@@ -7,8 +7,8 @@ pub struct Said {
     /// The boots that labels have given, each with its origin and the boot of its run's parent.
     /// A boot writes a run of each type, and they mostly follow the runs of one other boot.
     boots: Vec<(NodeId, BootId, Option<BootId>)>,
-    /// The digests of the sender's node list and types, its word on itself and its wall clock, as the last echo gave them.
-    pub digests: Option<([u32; 2], [u64; 3])>,
+    /// The digests of the sender's node list and types, and its word on itself, as the last echo gave them.
+    pub digests: Option<([u32; 2], u64)>,
 }
 
 impl Said {

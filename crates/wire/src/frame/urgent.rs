@@ -48,10 +48,6 @@ pub struct Greeting {
     pub retired: NodeSet,
     /// The name of the sender's last hold after a lost past, and one that the node has asked about and that has ended. Each is 0 if there is none.
     pub holds: [u32; 2],
-    /// The sender's wall clock, or 0 if it has yet to read that. It is rounded down on the wire.
-    pub wall_ms: u64,
-    /// How far that is behind the fastest clock that it has met.
-    pub lag_ms: u64,
 }
 
 impl Greeting {
@@ -59,8 +55,6 @@ impl Greeting {
     const HAS_RETIRED: u64 = 4;
     /// Set there if it names a hold.
     const HAS_HOLDS: u64 = 8;
-    /// The unit of the wall clock, in which today's date takes five bytes.
-    const WALL_TICK_MS: u64 = 128;
 
     /// What it says of the sender, which a frame gives once, and what it says of the node.
     fn words(&self) -> [u64; 2] {
@@ -74,40 +68,23 @@ impl Greeting {
         [sender, self.top << 1 | u64::from(self.has_met)]
     }
 
-    fn from_words(
-        [sender, node]: [u64; 2],
-        retired: NodeSet,
-        holds: [u32; 2],
-        [wall_ms, lag_ms]: [u64; 2],
-    ) -> Self {
+    fn from_words([sender, node]: [u64; 2], retired: NodeSet, holds: [u32; 2]) -> Self {
         let (epoch, is_new, is_behind) = (sender >> 4, sender & 2 != 0, sender & 1 != 0);
-        Self {
-            top: node >> 1,
-            has_met: node & 1 != 0,
-            epoch,
-            is_new,
-            is_behind,
-            retired,
-            holds,
-            wall_ms,
-            lag_ms,
-        }
+        Self { top: node >> 1, has_met: node & 1 != 0, epoch, is_new, is_behind, retired, holds }
     }
 }
 
 impl Echo {
     pub(super) fn encode(&self, out: &mut Vec<u8>, said: &mut Said) {
         let (digests, [sender, past]) = ([self.roster_digest, self.types_digest], self.greeting.words());
-        let [wall, lag] = [self.greeting.wall_ms, self.greeting.lag_ms].map(|ms| ms / Greeting::WALL_TICK_MS);
-        let words = [sender, wall * 2 + u64::from(lag > 0), lag];
-        let has_digests = said.digests.replace((digests, words)) != Some((digests, words));
+        let has_digests = said.digests.replace((digests, sender)) != Some((digests, sender));
         out.extend([ItemKind::Echo.tag(&[self.ask, self.ask_types, has_digests, past > 0]), self.node.0]);
         out.extend(self.boot.0);
         out.put_varint(self.stamp.0 / TICK_MICROS);
         out.put_varint(self.held_micros / TICK_MICROS);
         if has_digests {
             out.extend(digests.map(u32::to_le_bytes).as_flattened());
-            words.into_iter().take(2 + usize::from(lag > 0)).for_each(|word| out.put_varint(word));
+            out.put_varint(sender);
         }
         if past > 0 {
             out.put_varint(past);
@@ -128,18 +105,15 @@ impl Echo {
         let (node, boot) = (take_node(input)?, input.boot()?);
         let (stamp, held_micros) = (Time(take_micros(input)?), take_micros(input)?);
         if has_digests {
-            let (digests, sender, wall) = ([input.u32()?, input.u32()?], input.varint()?, input.varint()?);
-            said.digests = Some((digests, [sender, wall, if wall % 2 == 1 { input.varint()? } else { 0 }]));
+            said.digests = Some(([input.u32()?, input.u32()?], input.varint()?));
         }
-        let ([roster_digest, types_digest], [sender, wall, lag]) = said.digests?;
-        let clock =
-            ((wall | lag) >> 48 == 0).then(|| [wall / 2, lag].map(|it| it * Greeting::WALL_TICK_MS))?;
+        let ([roster_digest, types_digest], sender) = said.digests?;
         let past = if has_past { input.varint_of(u64::BITS)? } else { 0 };
         let has_retired = past > 0 && sender & Greeting::HAS_RETIRED != 0;
         let retired = if has_retired { take_nodes(input)? } else { NodeSet::EMPTY };
         let mut hold =
             || if sender & Greeting::HAS_HOLDS == 0 { Some(0) } else { input.varint()?.try_into().ok() };
-        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?], clock);
+        let greeting = Greeting::from_words([sender, past], retired, [hold()?, hold()?]);
         Some(Self { node, boot, stamp, held_micros, ask, ask_types, roster_digest, types_digest, greeting })
     }
 }

@@ -88,14 +88,14 @@ fn an_item_that_does_not_fit_leaves_the_next_to_give_the_digests() {
             ask_types,
             roster_digest: 1,
             types_digest: 2,
-            greeting: Greeting { top, epoch: 2, has_met: top > 0, wall_ms: 1 << 40, ..Greeting::default() },
+            greeting: Greeting { top, epoch: 2, has_met: top > 0, ..Greeting::default() },
         })
     };
     let preamble = Preamble { count: 0, pace: Default::default(), congestion: None, hears: NodeSet::EMPTY };
     let mut draft = Draft::new(preamble, 200);
     assert!(!draft.push_sparing(&echo(5), 160));
     assert!(draft.push(&echo(0)) && draft.push(&echo(7)));
-    assert_eq!(draft.bytes.control, 24 + 11);
+    assert_eq!(draft.bytes.control, 19 + 11);
     assert_eq!(parse(&draft.buffer[seal::HEADER_BYTES..]).unwrap().1, [echo(0), echo(7)]);
 
     let Item::Echo(mut with_retired) = echo(7) else { unreachable!() };
