@@ -3,7 +3,7 @@
 One file for each design decision: the problem, what was tried with its numbers, and the choice. An entry stays when its design is
 replaced. Entries name files as they were then. `bugs/` has a file for each bug, by area, and
 [results-0.6](results-0.6.md) the goals of that release beside what was measured, after [earlier tallies](progress-0.6.md).
-[results-0.7](results-0.7.md) has what the fixes of 0.7.0 cost, and [results-0.8](results-0.8.md) the goals of 0.8.0 beside what was measured. [common-causes](common-causes.md) has the ten commonest causes of bugs, with the rule that prevents each,
+[results-0.7](results-0.7.md) has what the fixes of 0.7.0 cost, and [results-0.8](results-0.8.md) the goals of 0.8.0 beside what was measured. [results-0.9](results-0.9.md) has the same for the fixes since. [common-causes](common-causes.md) has the ten commonest causes of bugs, with the rule that prevents each,
 and [six-crates](six-crates.md) why the protocol is cut as it is.
 
 ## Storage

@@ -1017,3 +1017,8 @@ A second model found that easing, and lost none of 88 such completions on real n
 ## Scripts that CI does not play
 
 `idle-rover-misses-renamed-base` was written for a mend, but both builds take up to 45 s, which is its limit. It is in `tests/bugs/heavy`, with a row.
+
+## A slow mesh at a measured rate
+
+`a_slow_mesh_is_no_later_at_a_measured_rate` failed once a custodian's word had changed some frames: 0.885 of the declared rate's goodput, against a limit of 0.9. Its 24 seeds measured mostly chance.
+Ten sets of 24 give 0.88 to 1.17 on f13f1fa6, two of them below the limit. Over those 240 seeds f13f1fa6 has 0.977 and 469 late, and the new code 0.978 and 470. The test now plays all 240, with the same scenario and limits.

@@ -75,7 +75,7 @@ fn a_slow_mesh_is_no_later_at_a_measured_rate() {
     let body = r#"duration = "10s"
         radio.routing = "mesh"
         topology = [{ lines = [["a", "b", "c", "d"]] }]"#;
-    let [declared, measured] = play_both(24, ["abcd", "ab"], "250ms", body);
+    let [declared, measured] = play_both(240, ["abcd", "ab"], "250ms", body);
     assert!(measured.0 <= declared.0 && measured.1 > declared.1 * 0.9, "{measured:?} {declared:?}");
 }
 
