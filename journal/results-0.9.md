@@ -31,6 +31,7 @@ Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kest
 - The swarm played 2,376 new seeds of 19 foci on 388d4765. Sixteen were only late. Of the other seven, two are the gap of `copies-64`, two are `disks-9100009`'s, one is `disks-9106043`, and one a slow change that f13f1fa6 has too.
   In the last, 9105039, a wait never ended. That no longer shows, and is not traced.
 - A record check of 0.8.0 played 393 teams on real processes, and found six bugs and no loss.
+- One of the fixes played 104 teams on 63e769f8, 197 on a8c833f0 and 192 on 388d4765. It found one incomplete fix, which was mended, and no double grant, repeat or expired delivery. None ran after the slow clocks' design was taken out.
 - Not built: a simulator that looks at the disks at each confirmation, calls `held()`, or changes `keep` and budgets in a revision. Scripts ran once to three times, not ten.
 - Of part D of the checks' gaps, open scenarios can now fail, and CI runs every deep search and seeds of every focus. The audit in CI, and the checkers' excuses, are as before.
 
@@ -45,3 +46,5 @@ Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kest
 - An overtaken export leaves out rewritten `latest` keys, with exit status 3 and no gap line.
 - After a reboot with 1,000 tasks, `claim_any` can give up behind the renewals. Abandoned uploads are evicted even where that cannot help.
 - Commands over several one-way links once failed for 20 s. A caught-up node once went back to catching up beside a restored teammate.
+- An observer behind a relay got neither four pruned records nor their gap within 37 s. One value's expiry was 1.8 s too long. A node whose log injected device errors had made unreadable lacked confirmed alerts.
+- A lone voter's doubt can last until an absent member returns. Without a journal, two power cuts damaged a checkpoint and a segment while another program wrote.

@@ -28,11 +28,13 @@ fn tube_short() {
     play_builtin("tube-short");
 }
 
-/// Between guarded slots this seed delivers about 0.77.
+/// Between guarded slots the first seed delivers 0.05 less.
 #[test]
 fn patchy_short_loses_no_air_to_guards_where_frames_never_collide() {
-    let report = play(&Scenario::load("patchy-short").unwrap());
-    assert!(report.delivered_share > 0.82, "{report}");
+    let delivered =
+        |seed| play(&Scenario { seed, ..Scenario::load("patchy-short").unwrap() }).delivered_share;
+    let shares = Vec::from_iter((1..=8).map(delivered));
+    assert!(shares.iter().sum::<f64>() / 8.0 > 0.84, "{shares:?}");
 }
 
 #[test]
