@@ -18,7 +18,7 @@
 A node takes up to 4% more processor time, and 0.6 MB more. Both late runs of the new code were on a quiet host, around second 90, and the writes that they name took 455 and 511 ms. **That is not traced.**
 388d4765 still has [the slow clocks' design](slow-clocks.md), which was then taken out.
 
-Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kestrel` 90.2 / 80.5 and 90.1 / 80.5, `tube` 79.4 / 46.6 and 79.5 / 46.5. None was late, and no promise broke.
+Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kestrel` 90.2 / 80.5 and 90.1 / 80.5, `patchy` 96.0 / 97.2 with both, `tube` 79.4 / 46.6 and 79.5 / 46.5. None was late, and no promise broke.
 
 ## Worse than 0.8.0
 
@@ -48,3 +48,4 @@ Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kest
 - Commands over several one-way links once failed for 20 s. A caught-up node once went back to catching up beside a restored teammate.
 - An observer behind a relay got neither four pruned records nor their gap within 37 s. One value's expiry was 1.8 s too long. A node whose log injected device errors had made unreadable lacked confirmed alerts.
 - A lone voter's doubt can last until an absent member returns. Without a journal, two power cuts damaged a checkpoint and a segment while another program wrote.
+- Refilling a wiped holder of 4,000 names once took 42 s, where 0.8.0 took 8 s. No test covers `drop_bloated_copy`.

@@ -1022,8 +1022,9 @@ A second model found that easing, and lost none of 88 such completions on real n
 
 `a_slow_mesh_is_no_later_at_a_measured_rate` failed once a custodian's word had changed some frames: 0.885 of the declared rate's goodput, against a limit of 0.9. Its 24 seeds measured mostly chance.
 Ten sets of 24 give 0.88 to 1.17 on f13f1fa6, two of them below the limit. Over those 240 seeds f13f1fa6 has 0.977 and 469 late, and the new code 0.978 and 470. The test now plays all 240, with the same scenario and limits.
+A second model found the builds level on 960 other seeds. A true ratio of 0.85 is now caught 98% of the time, where it was 75%.
 
 ## `patchy-short` without guards
 
 That test demanded 0.82 of seed 1, where f13f1fa6 has 0.827 and the new code 0.818. Over ten seeds the two differ by −0.009 to +0.012, and their means are 0.857 and 0.856.
-It now demands a mean of 0.84 over eight seeds, where both have 0.845. That margin is smaller than the old one.
+It now demands a mean of 0.84 over eight seeds, where both have 0.845. That margin is smaller than the old one. A second model agreed, and found the builds level on eight other seeds.
