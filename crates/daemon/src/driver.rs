@@ -60,7 +60,7 @@ impl Driver {
         let (alarm, commits) = (Alarm::new(shared.clock)?, Commits::new()?);
         Ok(Self {
             revisions: Uptake::new(&shared.identity),
-            hangups: Hangups::new(shared.clock),
+            hangups: Hangups::new(shared.clock, &shared.revocable),
             shared,
             link,
             alarm,

@@ -2,7 +2,11 @@
 //!
 //! After a pause, frames, a commit's outcome and hang-ups are all there at once, and the driver would come first. It would release the
 //! command, or confirm the claim, of a caller that has long given up.
+//!
+//! The node cannot tell a stall from its own sleep, so this costs something at most wake-ups. It is therefore done only while
+//! a call is open that its caller can take back by leaving.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rille_types::Time;
@@ -19,18 +23,27 @@ const ROUNDS: usize = 7;
 /// The rounds get at most one part in so many of the stall, in processor time. A flood of calls would otherwise hold up every frame.
 const STALL_SHARE: u32 = 8;
 
+/// Has the driver heed hang-ups for as long as it lives. A call takes one before the node can act for it.
+#[derive(Clone, Default)]
+pub struct Revocable(Arc<()>);
+
 pub struct Hangups {
     clock: Clock,
+    calls: Weak<()>,
     heeded: Time,
 }
 
 impl Hangups {
-    pub fn new(clock: Clock) -> Self {
-        Self { clock, heeded: clock.now() }
+    /// Serves the calls that hold a clone of `first`, which must outlive this.
+    pub fn new(clock: Clock, first: &Revocable) -> Self {
+        Self { clock, calls: Arc::downgrade(&first.0), heeded: clock.now() }
     }
 
     /// Call it before giving the node frames or a commit's outcome. It returns at once if the last call was only just now.
     pub async fn heed(&mut self) {
+        if self.calls.strong_count() == 1 {
+            return;
+        }
         let mut now = self.clock.now();
         if now > self.heeded + STALL {
             // A task takes its place behind the others, and the driver does not.

@@ -12,6 +12,7 @@ use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
 use crate::files::Connections;
+use crate::hangups::Revocable;
 use crate::rest::Rest;
 use crate::room::with_reserve;
 use crate::{fingerprint, growth};
@@ -25,6 +26,7 @@ pub struct Shared {
     pub identity: Identity,
     pub clock: Clock,
     pub connections: Connections,
+    pub revocable: Revocable,
     dir: NodeDir,
     rest: Rest,
     is_path_in_use: bool,
@@ -48,6 +50,7 @@ impl Shared {
             identity,
             clock,
             connections,
+            revocable: Revocable::default(),
             dir,
             rest: Rest::default(),
             is_path_in_use: false,

@@ -21,6 +21,7 @@ use super::team_status::team_status;
 use super::turns::Turns;
 use super::writes::Writer;
 use super::{packing, replies, requests, status, strangers, streams, wants};
+use crate::hangups::Revocable;
 use crate::shared::Shared;
 use crate::transfers::Transfers;
 use crate::{growth, revisions};
@@ -56,13 +57,23 @@ impl Drop for Wait<'_> {
 }
 
 /// Withdraws a change of roles or a claim in this way when its caller leaves.
-struct Withdrawal<'a>(Wait<'a>, fn(&mut Node, Time, CallId));
+struct Withdrawal<'a> {
+    wait: Wait<'a>,
+    withdraw: fn(&mut Node, Time, CallId),
+    _revocable: Revocable,
+}
+
+impl<'a> Withdrawal<'a> {
+    fn new(wait: Wait<'a>, withdraw: fn(&mut Node, Time, CallId)) -> Self {
+        Self { _revocable: wait.shared.revocable.clone(), wait, withdraw }
+    }
+}
 
 impl Drop for Withdrawal<'_> {
     fn drop(&mut self) {
-        let Wait { shared, boot, call } = self.0;
+        let Wait { shared, boot, call } = self.wait;
         shared.wake_driver();
-        let _ = shared.with_same_boot(boot, |boot, now| self.1(&mut boot.node, now, call));
+        let _ = shared.with_same_boot(boot, |boot, now| (self.withdraw)(&mut boot.node, now, call));
     }
 }
 
@@ -189,7 +200,7 @@ impl Calls {
         let can_be_given_up = request.can_be_given_up();
         let (boot, call, answer) = self.start(|node, now| ask(node, now, request))?;
         let _claim = can_be_given_up
-            .then(|| Withdrawal(Wait { shared: &self.shared, boot, call }, Node::give_up_claim));
+            .then(|| Withdrawal::new(Wait { shared: &self.shared, boot, call }, Node::give_up_claim));
         Ok(replies::outcome(self.team(), outcome_in(answer.await?)?)?.into())
     }
 }
@@ -355,7 +366,7 @@ impl node_server::Node for Calls {
         self.task_order.begin_for_all().await;
         let state = TaskState::Held(self.shared.identity.me);
         let (boot, call, answer) = self.start(|node, now| node.claim(now, claims::Request::Mine))?;
-        let _list = Withdrawal(Wait { shared: &self.shared, boot, call }, Node::give_up_claim);
+        let _list = Withdrawal::new(Wait { shared: &self.shared, boot, call }, Node::give_up_claim);
         match outcome_in(answer.await?)? {
             Outcome::Mine(held) => {
                 let views = held.into_iter().map(|(task, fence)| TaskView { task, state, fence });
@@ -445,7 +456,7 @@ impl node_server::Node for Calls {
         let (boot, call, answer) =
             self.start(|node, now| node.claim(now, claims::Request::Change(change)))?;
         let _change = (!subjects.is_empty())
-            .then(|| Withdrawal(Wait { shared: &self.shared, boot, call }, Node::withdraw_roles));
+            .then(|| Withdrawal::new(Wait { shared: &self.shared, boot, call }, Node::withdraw_roles));
         match outcome_in(answer.await?)? {
             Outcome::Done => Ok(Empty {}.into()),
             other => Err(replies::mismatch(other)),

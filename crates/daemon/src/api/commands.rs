@@ -19,6 +19,7 @@ use super::order::{Arrivals, Subject};
 use super::streams::Subscriber;
 use super::writes::Writer;
 use super::{replies, requests, roles, strangers};
+use crate::hangups::Revocable;
 use crate::shared::Shared;
 
 /// A take that waits less is a poll: it may end before the caller's node can answer a question.
@@ -93,6 +94,7 @@ impl Commands {
             ..
         } = command;
         let (team, me) = (self.shared.team(), self.shared.identity.me);
+        let _revocable = self.shared.revocable.clone();
         strangers::defer_types(&self.shared, [&type_name])?;
         let (kind, addressee) = (requests::kind(team, &type_name)?, requests::node(team, &to)?);
         let expiry = rille_commands::expiry(team, kind).map_err(replies::refusal)?;
@@ -155,7 +157,7 @@ impl Commands {
         request: proto::TakeCommandRequest,
         closed: CancellationToken,
     ) -> Result<proto::TakenCommand> {
-        let team = self.shared.team();
+        let (team, _revocable) = (self.shared.team(), self.shared.revocable.clone());
         let wait = Duration::from_micros(request.wait_us);
         if wait.is_zero() {
             strangers::defer_types(&self.shared, [&request.kind])?;
@@ -238,6 +240,7 @@ struct Wait {
     shared: Arc<Shared>,
     boot: BootId,
     command: SentCommand,
+    _revocable: Revocable,
 }
 
 impl Wait {
@@ -246,7 +249,7 @@ impl Wait {
             boot.node.begin_command_wait(now, command);
             boot.id
         })?;
-        Ok(Self { shared, boot, command })
+        Ok(Self { _revocable: shared.revocable.clone(), shared, boot, command })
     }
 
     async fn reply(self, subscriber: &Subscriber, sent: proto::SentCommand) -> Result<proto::CommandReply> {
