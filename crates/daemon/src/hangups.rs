@@ -65,3 +65,28 @@ impl Hangups {
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::Skew;
+
+    /// Whether a task that is ready runs before the driver goes on, after a long stall.
+    async fn runs_first(hangups: &mut Hangups) -> bool {
+        hangups.heeded = Time::ZERO;
+        let task = tokio::spawn(async {});
+        hangups.heed().await;
+        task.is_finished()
+    }
+
+    #[tokio::test]
+    async fn tasks_go_first_only_while_a_call_can_be_taken_back() {
+        let first = Revocable::default();
+        let mut hangups = Hangups::new(Clock::start(Skew::default()), &first);
+        assert!(!runs_first(&mut hangups).await);
+        let call = first.clone();
+        assert!(runs_first(&mut hangups).await);
+        drop(call);
+        assert!(!runs_first(&mut hangups).await);
+    }
+}
