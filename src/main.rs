@@ -93,8 +93,12 @@ fn main() -> ExitCode {
     let cli: Cli = rille_program::arguments();
     // The log has a thread, so these come first.
     rille_program::heed_children();
-    if matches!(cli.command, Command::Node(_)) {
+    let is_node = matches!(cli.command, Command::Node(_) | Command::Tether(_));
+    if is_node {
         rille_daemon::keep_freed_memory();
+    }
+    if is_node || matches!(cli.command, Command::Run(_)) {
+        rille_daemon::map_code_on_huge_pages();
     }
     logging::start(cli.log);
     let outcome = cli.command.run();
