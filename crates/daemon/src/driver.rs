@@ -48,6 +48,15 @@ enum End {
     WornOut,
 }
 
+/// What a turn has left to do.
+struct Turn {
+    /// When to come again.
+    wake_at: Time,
+    /// Whether frames may still be waiting.
+    more_frames: bool,
+    is_worn_out: bool,
+}
+
 /// Why the driver has returned.
 pub enum Exit {
     Stopped,
@@ -103,7 +112,7 @@ impl Driver {
     async fn drive_boot(&mut self, mut stop: Pin<&mut impl Future<Output = ()>>) -> anyhow::Result<End> {
         loop {
             self.hangups.heed().await;
-            let (wake_at, more_frames) = self.turn();
+            let Turn { wake_at, more_frames, is_worn_out } = self.turn();
             let problems = (self.growth.problem.clone(), self.revisions.problem.clone());
             let grown = self.growth.take_up(&self.shared)?;
             if let Some(changed) = self.revisions.take_up(&self.shared, grown.as_ref()).or(grown) {
@@ -117,7 +126,7 @@ impl Driver {
             } else if (&self.growth.problem, &self.revisions.problem) != (&problems.0, &problems.1) {
                 self.show_problems();
             }
-            if self.shared.with_boot(|boot, now| boot.node.is_worn_out(now)).unwrap_or(false) {
+            if is_worn_out {
                 return Ok(self.finish_commits().await.map_or_else(End::CommitFailed, |()| End::WornOut));
             }
             if more_frames {
@@ -138,9 +147,7 @@ impl Driver {
     }
 
     /// Takes in waiting frames, then does all that the node asks for.
-    ///
-    /// Returns when to come again, and whether frames may still be waiting.
-    fn turn(&mut self) -> (Time, bool) {
+    fn turn(&mut self) -> Turn {
         let Self { shared, link, commits, .. } = self;
         let clock = shared.clock;
         let turn = |boot: &mut Boot, now| {
@@ -154,17 +161,18 @@ impl Driver {
                 commits.start(commit, boot.node.coders());
             }
             boot.hand_out_notices();
-            (boot.node.poll_at().min(link.next_look()), more_frames)
+            let wake_at = boot.node.poll_at().min(link.next_look());
+            (now, Turn { wake_at, more_frames, is_worn_out: boot.node.is_worn_out(now) })
         };
-        let next = shared.with_boot(turn).expect("only the driver ends a boot");
+        let (now, next) = shared.with_boot(turn).expect("only the driver ends a boot");
         if let Some(problems) = link.changed_problems() {
             self.link_problems = problems;
             self.show_problems();
         }
         self.shared.end_turn();
-        if self.trim_at <= clock.now() {
+        if self.trim_at <= now {
             heap::trim();
-            self.trim_at = clock.now() + heap::TRIM_PERIOD;
+            self.trim_at = now + heap::TRIM_PERIOD;
         }
         next
     }

@@ -163,7 +163,12 @@ impl Growth {
     ///
     /// Fails if the node turns out to be running in the place of another.
     pub fn take_up(&mut self, shared: &Shared) -> Result<Option<Identity>> {
-        self.confirm_list(shared);
+        if self.confirm_at != Time::NEVER {
+            self.confirm_list(shared);
+        }
+        if shared.look(|boot| boot.node.outgrown_by().is_some()) != Some(true) {
+            return Ok(None);
+        }
         let nodes = shared.with_boot(|boot, now| {
             let newcomers = boot.node.outgrown_by().filter(|_| self.retry_at <= now)?;
             self.retry_at = now + RETRY_PAUSE;

@@ -162,10 +162,12 @@ impl Uptake {
 
     /// Has the directory hold the revision that the node runs on. A full disk stops nothing but that.
     fn copy(&mut self, shared: &Shared) {
-        let (dir, revision, now) = (shared.dir(), &shared.identity.files.revision, shared.clock.now());
-        let Some(RevisionFile { number, .. }) = revision.as_ref().filter(|_| self.copy_at <= now) else {
+        let (dir, revision) = (shared.dir(), &shared.identity.files.revision);
+        let Some(RevisionFile { number, .. }) = revision else { return };
+        let now = shared.clock.now();
+        if now < self.copy_at {
             return;
-        };
+        }
         let is_there = read_revision(dir).is_ok_and(|found| found == *revision);
         let copied = if is_there { Ok(()) } else { write_revision(dir, revision.as_ref()) };
         self.copy_at = if copied.is_ok() { Time::NEVER } else { now + RETRY_PAUSE };
@@ -179,11 +181,11 @@ impl Uptake {
     /// A revision may name newcomers, so it waits for the node to have `grown`.
     pub fn take_up(&mut self, shared: &Shared, grown: Option<&Identity>) -> Option<Identity> {
         self.copy(shared);
+        shared.look(|boot| boot.node.roster().revision.number).filter(|number| *number > self.matched)?;
         let identity = grown.unwrap_or(&shared.identity);
         let chosen = shared.with_boot(|boot, now| {
             let chosen = &boot.node.roster().revision;
-            let is_due = chosen.number > self.matched
-                && self.retry_at <= now
+            let is_due = self.retry_at <= now
                 && (grown.is_some() || boot.node.outgrown_by().is_none())
                 // The roster of a lost or restored disk is older than the directory, until it has caught up.
                 && (chosen.number >= identity.revision() || !boot.node.may_lack_nodes());

@@ -161,6 +161,11 @@ impl Shared {
         Ok(action(boot, now))
     }
 
+    /// For a look that needs no time, and so spares reading the clocks.
+    pub fn look<T>(&self, look: impl FnOnce(&Boot) -> T) -> Option<T> {
+        lock(&self.boot).as_ref().ok().map(look)
+    }
+
     /// Gives the node an input, after which the driver polls it.
     pub fn give_input<T>(&self, action: impl FnOnce(&mut Boot, Time) -> T) -> Result<T, Down> {
         self.wake_driver();
@@ -173,7 +178,7 @@ impl Shared {
     }
 
     pub fn boot_id(&self) -> Result<BootId, Down> {
-        self.with_boot(|boot, _| boot.id)
+        lock(&self.boot).as_ref().map(|boot| boot.id).map_err(Down::clone)
     }
 
     /// Like [`with_boot`](Self::with_boot), for a caller whose call or subscription belongs to the boot `id`.
