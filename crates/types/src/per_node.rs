@@ -9,8 +9,8 @@ const INLINE_PLACES: usize = 32;
 
 /// A value for each node of a team of any size.
 ///
-/// Every node starts with the same value. Beyond a small team's places, the table takes room only up to the highest
-/// that has been changed.
+/// Every node starts with the same value. Beyond a small team's places, the table takes room only once one of the
+/// others has been changed.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PerNode<T> {
     first: [T; INLINE_PLACES],
@@ -32,7 +32,11 @@ impl<T: Clone> PerNode<T> {
 
     #[cold]
     fn rest_mut(&mut self, index: usize) -> &mut T {
-        self.rest.resize(self.rest.len().max(index + 1), self.initial.clone());
+        if index >= self.rest.len() {
+            // Tables are filled in the order of their nodes, and would be moved again and again.
+            self.rest.reserve_exact((NodeId::PLACES - INLINE_PLACES).saturating_sub(self.rest.len()));
+            self.rest.resize(index + 1, self.initial.clone());
+        }
         &mut self.rest[index]
     }
 }

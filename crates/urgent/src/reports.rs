@@ -174,8 +174,11 @@ impl TeamReports {
     /// Whether a report asks for more than a listener, which counts itself among the writers, would grant an old one.
     fn is_large(&self, now: Time, node: NodeId) -> bool {
         let Some(entry) = self.entries[node.index()].as_ref() else { return false };
-        let writers = (self.writers(now, node).count() + 1).max(2);
-        entry.age(now) < FRESH_TIME && entry.total() > MOST_SHARE / writers as f64
+        let exceeds_share_of = |writers: usize| entry.total() > MOST_SHARE / writers.max(2) as f64;
+        // A frame asks this of every node's report, and few need the count.
+        entry.age(now) < FRESH_TIME
+            && exceeds_share_of(self.entries.len())
+            && exceeds_share_of(self.writers(now, node).count() + 1)
     }
 
     /// Adds this node's report, if it is due.

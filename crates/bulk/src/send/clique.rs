@@ -4,7 +4,7 @@
 //! Somebody is always asleep, so nearly every byte is missed by someone, and one frame can repair a different loss
 //! for each listener.
 
-use rille_types::{NodeId, NodeSet, PerNode};
+use rille_types::{MAX_NODES, NodeId, NodeSet};
 
 use super::offer::Offer;
 
@@ -41,7 +41,7 @@ pub fn choose_around(offers: &[Offer], offer: usize, node: NodeId) -> Vec<Lane> 
 fn seeds(offers: &[Offer]) -> Vec<usize> {
     let leaders = || offers.iter().enumerate().filter(|(_, offer)| offer.leads && !offer.range.is_empty());
     let wanting = leaders().fold(NodeSet::EMPTY, |nodes, (_, offer)| nodes | offer.want);
-    let (mut alone, mut mixable) = ((0.0, 0), PerNode::filled((0.0, 0)));
+    let (mut alone, mut mixable) = ((0.0, 0), [(0.0, 0); MAX_NODES]);
     for (index, offer) in leaders() {
         let (worth, partners) = (offer.worth(offer.want), (offer.have & wanting).len());
         if worth > alone.0 {
@@ -49,12 +49,12 @@ fn seeds(offers: &[Offer]) -> Vec<usize> {
         }
         let promise = worth * (1.0 + partners as f32 / offer.want.len() as f32);
         for node in offer.want.iter().filter(|_| partners > 0) {
-            if promise > mixable[node].0 {
-                mixable[node] = (promise, index);
+            if promise > mixable[node.index()].0 {
+                mixable[node.index()] = (promise, index);
             }
         }
     }
-    let mut mixable: Vec<_> = mixable.values().copied().collect();
+    let mut mixable: Vec<_> = wanting.iter().map(|node| mixable[node.index()]).collect();
     mixable.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut seeds = Vec::new();
     for (worth, index) in [alone].into_iter().chain(mixable) {
@@ -103,6 +103,7 @@ mod tests {
     use rille_wire::intervals::Class;
 
     use super::*;
+    use crate::send::gains::Gains;
 
     fn offer(want: u128, have: u128) -> Offer {
         let (want, have) = (NodeSet::from_bits(want), NodeSet::from_bits(have));
@@ -115,7 +116,7 @@ mod tests {
             leads: true,
             first_for: want,
             weight: 1.0,
-            gains: PerNode::filled(1000),
+            gains: Gains::full(want),
         }
     }
 

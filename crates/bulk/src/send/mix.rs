@@ -258,14 +258,13 @@ fn cut(offers: &[Offer], tracks: &[Track], room: usize) -> Vec<Piece> {
 
 #[cfg(test)]
 mod tests {
-    use rille_types::PerNode;
-
     use super::*;
+    use crate::send::gains::Gains;
 
     /// Bytes that only node `wanting` lacks.
     fn offer(wanting: u32, len: u64, weight: f32) -> Offer {
         let want = NodeSet::from_bits(1 << wanting);
-        let (have, gains) = (NodeSet::from_bits(0b11) - want, PerNode::filled(1000));
+        let (have, gains) = (NodeSet::from_bits(0b11) - want, Gains::full(want));
         Offer {
             run: 0,
             range: 0..len,

@@ -4,6 +4,7 @@ pub(super) mod clique;
 pub(super) mod depots;
 pub(super) mod duty;
 pub(super) mod fairness;
+pub(super) mod gains;
 pub(super) mod large;
 pub(super) mod mix;
 pub(super) mod offer;

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use rille_log::RunNo;
-use rille_types::{NodeSet, PerNode, TypeId};
+use rille_types::{MAX_NODES, NodeSet, TypeId};
 use rille_wire::intervals::Class;
 
 use super::duty::scramble;
+use super::gains::Gains;
 use crate::{Bulk, Context};
 
 /// How many runs of one type each listener is offered at a time, which bounds the search for a mix.
@@ -28,20 +29,18 @@ pub struct Offer {
     pub first_for: NodeSet,
     /// What a byte of its type is worth.
     pub weight: f32,
-    /// How much of that each listener gains, in units of [`Offer::FULL_GAIN`].
-    pub gains: PerNode<u16>,
+    /// How much of that each listener gains.
+    pub gains: Gains,
 }
 
 impl Offer {
-    pub const FULL_GAIN: f32 = 1000.0;
-
     pub fn len(&self) -> usize {
         usize::try_from(self.range.end - self.range.start).unwrap_or(usize::MAX)
     }
 
     /// For how many ordinary listeners `nodes` count.
     pub fn gain(&self, nodes: NodeSet) -> f32 {
-        nodes.iter().map(|node| u32::from(self.gains[node])).sum::<u32>() as f32 * Self::FULL_GAIN.recip()
+        self.gains.of(nodes)
     }
 
     /// What one byte is worth if `nodes` recover it.
@@ -118,7 +117,7 @@ impl Bulk {
         offers: &mut Offers,
     ) {
         let mut active = std::mem::take(&mut self.active[kind]);
-        let (mut open, mut runs, mut finished) = (listeners, PerNode::filled(0), Vec::new());
+        let (mut open, mut runs, mut finished) = (listeners, [0; MAX_NODES], Vec::new());
         let (guest, mut next_guest, mut is_guest_wanted) = (self.guests[kind], None, false);
         for &no in active.iter().filter(|no| origins.contains(cx.store[**no].name.origin)) {
             let is_guest = open != listeners && guest == Some(no);
@@ -155,8 +154,8 @@ impl Bulk {
             offers.unsurveyed += survey.offers.unsurveyed;
             offers.voids.extend_from_slice(&survey.offers.voids);
             for node in (survey.served & open).iter() {
-                runs[node] += 1;
-                if runs[node] == RUNS_A_LISTENER {
+                runs[node.index()] += 1;
+                if runs[node.index()] == RUNS_A_LISTENER {
                     open.remove(node);
                 }
             }

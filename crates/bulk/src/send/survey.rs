@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 use rille_log::RunNo;
-use rille_types::{NodeId, NodeSet, PerNode, Time};
+use rille_types::{NodeId, NodeSet, Time};
 use rille_wire::intervals::Class;
+use smallvec::SmallVec;
 
 use super::duty::{self, Duties, Lottery};
 use super::fairness::Fairness;
+use super::gains::Gains;
 use super::offer::{Offer, Offers};
 use super::route::Routes;
 use super::worth;
@@ -67,6 +69,15 @@ struct Search {
     others: u64,
 }
 
+/// One for each listener of the audience.
+struct Searches(SmallVec<[(NodeId, Search); 12]>);
+
+impl Searches {
+    fn of(&mut self, nodes: NodeSet) -> impl Iterator<Item = &mut (NodeId, Search)> {
+        self.0.iter_mut().filter(move |(node, _)| nodes.contains(*node))
+    }
+}
+
 /// A survey under way.
 struct Surveyor<'a> {
     cx: &'a Context<'a>,
@@ -93,7 +104,7 @@ struct Surveyor<'a> {
     enough: u64,
     /// How many more places count as no step, since this node has nothing there.
     free_steps: u32,
-    searches: PerNode<Search>,
+    searches: Searches,
     survey: Survey,
 }
 
@@ -146,7 +157,7 @@ impl Bulk {
             enough: ENOUGH_BYTES
                 .max(ENOUGH_ALONE / (cx.links.neighbours.len() * audience.len()).max(1) as u64),
             free_steps: if self.holes.stands(cx.now, no) { SHARED_HOLES } else { 0 },
-            searches: PerNode::filled(Search::default()),
+            searches: Searches(audience.iter().map(|node| (node, Search::default())).collect()),
             // A listener may stall without any event to show it.
             survey: Survey { offers, served: NodeSet::EMPTY, setting, expires: cx.now + flight_time / 4 },
         };
@@ -206,7 +217,8 @@ impl Surveyor<'_> {
 
     /// The bytes behind the searches that have ended among offers of this node's. Those may be slivers, with much more to come.
     fn unsurveyed(&self, reached: u64, top: u64) -> u64 {
-        let ended = (self.audience - self.open).iter().map(|node| &self.searches[node]);
+        let ended =
+            self.searches.0.iter().filter(|(node, _)| !self.open.contains(*node)).map(|(_, search)| search);
         // The search for a listener that is far ahead must not hide the slivers that rewrites have left for another.
         let has_slivers = !self.cx.store.is_ordered(self.no);
         let behind = |search: &Search| match has_slivers && search.mine * 2 < self.enough {
@@ -219,7 +231,7 @@ impl Surveyor<'_> {
 
     /// Counts an offer that is worth air of its own to `nodes`.
     fn count_lead(&mut self, nodes: NodeSet) {
-        (nodes & self.open).iter().for_each(|node| self.searches[node].leads += 1);
+        self.searches.of(nodes & self.open).for_each(|(_, search)| search.leads += 1);
     }
 
     /// The listeners that should be sent a span, and have room for it. Voids take none.
@@ -284,8 +296,7 @@ impl Surveyor<'_> {
     }
 
     fn count_step(&mut self, nodes: NodeSet, reached: u64) {
-        for node in (nodes & self.open).iter() {
-            let search = &mut self.searches[node];
+        for &mut (node, ref mut search) in self.searches.of(nodes & self.open) {
             (search.steps, search.reached) = (search.steps + 1, reached);
             if search.steps * STEP_BYTES >= self.enough || search.mine >= self.enough {
                 self.open.remove(node);
@@ -309,8 +320,7 @@ impl Surveyor<'_> {
         let duties = self.draw(span, want, range.start);
         let (bytes, is_ready) = (stripe_end - range.start, !self.is_gathering(span, want));
         let mut is_needed = is_ready && !((want & self.open) - duties.theirs - self.survey.served).is_empty();
-        for node in (want & self.open).iter() {
-            let search = &mut self.searches[node];
+        for &mut (node, ref mut search) in self.searches.of(want & self.open) {
             let offered =
                 if is_ready && duties.mine.contains(node) { &mut search.mine } else { &mut search.others };
             is_needed |= *offered < self.enough;
@@ -343,12 +353,9 @@ impl Surveyor<'_> {
             }
             last.range.end = range.start;
         }
-        let mut gains = PerNode::filled(0);
-        for node in want.iter() {
-            // An offer that is worth nothing would never be sent.
-            gains[node] =
-                ((duties.share(node) * self.gain(node, range.start) * Offer::FULL_GAIN) as u16).max(1);
-        }
+        // An offer that is worth nothing would never be sent.
+        let gain = |node| ((duties.share(node) * self.gain(node, range.start) * Gains::FULL) as u16).max(1);
+        let gains = Gains::new(want, gain);
         let leads = duties.theirs != want && !self.is_gathering(span, want);
         let first_for = if leads { want - duties.theirs - self.survey.served } else { NodeSet::EMPTY };
         if leads {

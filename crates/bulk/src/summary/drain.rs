@@ -17,6 +17,7 @@ use rille_store::Store;
 use rille_types::{NodeId, NodeSet, Policy, Time, TypeId};
 use rille_wire::Obstacle;
 use rille_wire::rate::Rate;
+use rustc_hash::FxHashMap;
 
 pub use self::obstacles::Arrivals;
 use crate::Bulk;
@@ -62,6 +63,10 @@ enum RouteReach {
 /// By origin and receiver.
 type Transfers = BTreeMap<(NodeId, NodeId), Transfer>;
 
+/// Of each run and receiver, the bytes that are lacking: those that are held here, and the others. The ways to a large team's nodes
+/// share most of their hops.
+type Lacks = FxHashMap<(RunNo, NodeId), (u64, u64)>;
+
 #[derive(Clone, Copy, Default)]
 struct Transfer {
     /// How many bytes it has, how many of them the receiver lacks, and how many of those this node owes.
@@ -96,7 +101,7 @@ impl Bulk {
         self.views.get(no as usize).map_or(range.end - range.start, |view| view.spread.lacking(range, node))
     }
 
-    fn transfers_to(&self, store: &Store, node: NodeId, route: &DrainRoute) -> Transfers {
+    fn transfers_to(&self, store: &Store, node: NodeId, route: &DrainRoute, lacks: &mut Lacks) -> Transfers {
         let mut transfers = Transfers::new();
         let is_owed =
             |no: RunNo| route.kinds.contains(&store[no].name.kind) && store.owed_to(no).contains(node);
@@ -106,9 +111,11 @@ impl Bulk {
                 let unacked = run.ack(receiver).to..run.end;
                 transfer.written += run.end as f64;
                 if !unacked.is_empty() {
-                    let here = self.owed_of(store, no, receiver);
-                    let elsewhere: u64 =
-                        run.done.gaps(&unacked).map(|gap| self.unconfirmed(no, gap, receiver)).sum();
+                    let (here, elsewhere) = *lacks.entry((no, receiver)).or_insert_with(|| {
+                        let elsewhere =
+                            run.done.gaps(&unacked).map(|gap| self.unconfirmed(no, gap, receiver));
+                        (self.owed_of(store, no, receiver), elsewhere.sum())
+                    });
                     transfer.lacking += (here + elsewhere) as f64;
                     transfer.owed += if receiver == node { here as f64 } else { 0.0 };
                 }
@@ -137,13 +144,14 @@ impl Bulk {
     ) {
         self.progress.retain(|(node, _), _| is_owed(*node));
         self.arrivals.retain(|node, _| is_owed(*node));
+        let mut lacks = Lacks::default();
         for node in store.teammates().iter().filter(|node| is_owed(*node)) {
             let routes = routes_to(now, store, links, node);
             self.note_arrivals(now, store, node, routes.values());
             for radio in links.own().map(|links| links.radio) {
                 let key = (node, radio);
                 if let Some(route) = routes.get(&radio).filter(|route| route.reach != RouteReach::Down) {
-                    let transfers = self.transfers_to(store, node, route);
+                    let transfers = self.transfers_to(store, node, route, &mut lacks);
                     self.progress.entry(key).or_default().note(now, node, route, transfers);
                 } else if let Some(progress) = self.progress.get_mut(&key) {
                     progress.seen_at = None;
@@ -185,7 +193,7 @@ impl Bulk {
         node: NodeId,
         waiting: impl Fn(NodeId) -> u64,
     ) -> Duration {
-        let (transfers, way) = (self.transfers_to(store, node, route), &route.hops);
+        let (transfers, way) = (self.transfers_to(store, node, route, &mut Lacks::default()), &route.hops);
         let owed_transfers = transfers.iter().filter(|(_, transfer)| transfer.owed > 0.0);
         let Some((&main, &Transfer { owed, .. })) =
             owed_transfers.max_by(|a, b| a.1.owed.total_cmp(&b.1.owed))

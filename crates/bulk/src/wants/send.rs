@@ -9,13 +9,14 @@ use std::time::Duration;
 use rille_link::Links;
 use rille_log::RunNo;
 use rille_store::Place;
-use rille_types::{NodeId, NodeSet, PerNode, Time};
+use rille_types::{NodeId, NodeSet, Time};
 use rille_wire::MAX_SEGMENTS;
 use rille_wire::intervals::Class;
 
 use super::search::LAST_TURN;
 use super::{Asker, Errand, Sought, Wants};
 use crate::send::duty::scramble;
+use crate::send::gains::Gains;
 use crate::send::offer::{Offer, Offers};
 use crate::send::worth;
 use crate::{Bulk, Context};
@@ -69,7 +70,7 @@ impl Offered {
             return offered.push(self);
         };
         same.offer.want |= want;
-        want.iter().for_each(|node| same.offer.gains[node] = self.offer.gains[node]);
+        same.offer.gains.join(&self.offer.gains);
     }
 }
 
@@ -296,8 +297,6 @@ impl Bulk {
             cx.radio.intervals.flight_time(self.summary_delay(cx, run)) + cx.links.round_trip_to(to);
         let settled_until = view.nodes[to.index()].told_at.max(cx.now - flight_time);
         let (class, weight, known) = (cx.class(run), self.weights.of(cx.store[run].name.kind), view.known);
-        let mut gains = PerNode::filled(0);
-        gains[to] = Offer::FULL_GAIN as u16;
         let spans = view
             .spread
             .from(place.start)
@@ -323,7 +322,7 @@ impl Bulk {
                     first_for: NodeSet::EMPTY,
                     leads: true,
                     weight,
-                    gains: gains.clone(),
+                    gains: Gains::full(want),
                 }
             })
     }

@@ -146,14 +146,18 @@ impl Store {
 
     /// That note, as long as nothing has been heard of what a keeper has.
     pub fn presumed(&self, no: RunNo, node: NodeId) -> Option<u64> {
-        let is_unheard = self[no].ack(node).to == 0 && self.has_carriers(no);
-        is_unheard
-            .then(|| table::load(&self.log, &presumed_key(no)))?
-            .filter(|_| self.setbacks(no, node) == 0)
+        let is_unheard = self[no].ack(node).to == 0;
+        is_unheard.then(|| self.presumption(no))?.filter(|_| self.setbacks(no, node) == 0)
+    }
+
+    fn presumption(&self, no: RunNo) -> Option<u64> {
+        self.has_carriers(no).then(|| table::load(&self.log, &presumed_key(no)))?
     }
 
     /// How much of a run all keepers have, if that rests on such a note. No carrier needs it.
     pub fn presumed_by_all(&self, no: RunNo) -> Option<u64> {
+        // Hardly any run has one, and each frame asks about many.
+        self.presumption(no)?;
         let has = |node| self.presumed(no, node).unwrap_or(self[no].ack(node).to);
         let mut keepers = self.keepers(no).iter();
         keepers

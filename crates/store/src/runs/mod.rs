@@ -39,6 +39,7 @@ use rille_log::{Log, RunNo};
 use rille_types::{BootId, NodeId, NodeSet, Policy, TypeId};
 use rille_wire::schema::Schema;
 use rille_wire::{Ancestry, RecordId, RunName};
+use rustc_hash::FxHashMap;
 
 use self::given_up::GivenUpByRun;
 use self::pledge::Pledges;
@@ -50,7 +51,7 @@ pub struct Runs {
     /// `None` for the runs of a type that the team file no longer has.
     by_number: Vec<Option<Run>>,
     /// The runs by their first boots, and those that have later ones.
-    by_name: BTreeMap<RunName, RunNo>,
+    by_name: FxHashMap<RunName, RunNo>,
     extended: BTreeSet<(TypeId, NodeId, RunNo)>,
     by_stream: BTreeSet<(TypeId, NodeId, RunNo)>,
     /// For each type, its runs in order.
@@ -85,7 +86,7 @@ impl Runs {
     pub fn new(log: &Log, schema: &Schema) -> Self {
         Self {
             by_number: Vec::new(),
-            by_name: BTreeMap::new(),
+            by_name: FxHashMap::default(),
             extended: BTreeSet::new(),
             by_stream: BTreeSet::new(),
             by_kind: vec![Vec::new(); schema.types.len()],
