@@ -20,6 +20,7 @@ use rille_wire::{Draft, Item, Schedule};
 
 use super::Heard;
 use super::byte_time::{ByteTime, TimedFrame};
+use super::ceiling::RateCeiling;
 use super::floor::RateFloor;
 use super::latency::Latency;
 use super::trial::Trial;
@@ -64,6 +65,7 @@ pub struct AutoRate {
     /// Until when the radio is known to be faster than the nominal rate on some way.
     faster_until: Time,
     floor: RateFloor,
+    ceiling: RateCeiling,
     /// For each node, by how many its samples that outrun the finding lead the others.
     leads: Vec<u8>,
     /// The newest finding, and in how many more frames it is told.
@@ -89,6 +91,7 @@ impl AutoRate {
             fast_until: Time::ZERO,
             faster_until: Time::ZERO,
             floor: RateFloor::new(intervals.base_rate),
+            ceiling: RateCeiling::new(size),
             queued: None,
             leads: vec![0; size],
             rate: if intervals.broadcast && is_only { intervals.base_rate } else { Rate::MOST },
@@ -199,6 +202,7 @@ impl AutoRate {
         let transit = wait + links.intervals.top_rate.packet_time(bytes);
         let time = links.least_lag(from) as f64 / 1e6 + transit.as_secs_f64();
         let frame = TimedFrame { arrived, bytes, time, wait };
+        self.ceiling.hear(from, frame, &links.intervals);
         let has_kept = self.last[from.index()].is_some_and(|before| frame.keeps_to(before, self.nominal));
         if self.broadcast && self.floor.hear(arrived, has_kept && self.rate == self.nominal) {
             self.trial.end();
@@ -214,7 +218,7 @@ impl AutoRate {
             false => (&mut self.last[from.index()], frame),
         };
         let spaced = self.byte_time.note_spacing(gap, bytes, transit > gap, assumed);
-        spaced.or_else(|| self.byte_time.compare(before, frame, assumed))
+        spaced.or_else(|| self.byte_time.compare(before, frame, assumed, self.ceiling.holds()))
     }
 
     /// Whether the link of a frame is far faster than the finding: by its samples, by its spacing, or by the gauge at either end.
@@ -244,6 +248,7 @@ impl AutoRate {
             if rate != self.rate {
                 self.settled_at = self.heard_at + SETTLING_TIME;
                 self.byte_time.forget();
+                self.ceiling.forget();
             }
             // A rise may be a mistake, which must not stand for so long.
             if [rate, self.rate] == [self.nominal; 2] {

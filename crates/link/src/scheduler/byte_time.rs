@@ -38,7 +38,7 @@ const MOST_RISE: f64 = 3.0;
 const SPACINGS: usize = 24;
 const LEAST_SPREAD: f64 = 1.2;
 /// A rate stands while the real one is within these multiples of it.
-const TOLERATED: RangeInclusive<f64> = 0.9..=1.35;
+pub const TOLERATED: RangeInclusive<f64> = 0.9..=1.35;
 
 /// A frame's size, its time on the way but for a constant, and how much longer that is than its sender's quickest at the present rate.
 #[derive(Clone, Copy)]
@@ -146,11 +146,13 @@ impl ByteTime {
     }
 
     /// Takes a frame and the `last` as a sample. Returns the rate to go by if that has become clear, which may be the `present` one.
+    /// `is_capped`: whether a mere majority is no evidence of a higher rate.
     pub fn compare(
         &mut self,
         last: &mut Option<TimedFrame>,
         frame: TimedFrame,
         present: Rate,
+        is_capped: bool,
     ) -> Option<Rate> {
         let sample = frame.sample(last.replace(frame)?)?;
         // Samples that shared a frame would agree by chance.
@@ -160,7 +162,7 @@ impl ByteTime {
         self.count += 1;
 
         let assumed = f64::from(present.bytes_a_second()).recip();
-        let measured = self.agreed(assumed).or_else(|| self.by_majority(assumed))?;
+        let measured = self.agreed(assumed).or_else(|| self.by_majority(assumed, is_capped))?;
         // Long frames that wait more than short ones would pass for a slow radio, but could not follow each other as they do.
         // Jitter moves some frames closer together, so the median counts.
         let most = self.sorted_spacings()[self.spacings.len() / 2].byte_time;
@@ -179,7 +181,7 @@ impl ByteTime {
     }
 
     /// The median, if too many samples for chance contradict what is `assumed`.
-    fn by_majority(&self, assumed: f64) -> Option<f64> {
+    fn by_majority(&self, assumed: f64, is_capped: bool) -> Option<f64> {
         let lead_above = |count: usize, byte_time: f64| {
             let votes =
                 self.samples.iter().take(count).map(|it| it.weight.copysign(it.byte_time - byte_time));
@@ -189,6 +191,7 @@ impl ByteTime {
         let count = match () {
             () if !self.count.is_multiple_of(JUDGED_EVERY) => return None,
             () if lead_above(JUDGED, assumed / TOLERATED.start()) > slower => JUDGED,
+            () if is_capped => return None,
             () if lead_above(KEPT, assumed / TOLERATED.end())
                 < -FASTER_DEVIATIONS[usize::from(self.samples.len() >= JUDGED * 2)] =>
             {

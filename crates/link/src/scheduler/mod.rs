@@ -9,7 +9,7 @@
 //! | `unicast` | Without broadcast, when is each teammate tried? | Receipts, losses and silence |
 //! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
-//! | `auto_rate` | Is a radio whose rate is not declared slower or faster than the nominal one? | The `byte_time` of its frames, and the `floor` that near neighbours set |
+//! | `auto_rate` | Is a radio whose rate is not declared slower or faster than the nominal one? | The `byte_time` of its frames, the `floor` that near neighbours set, and the `ceiling` that prompt frames do |
 //! | `trial` | What may be sent until that is known? | The closest frames |
 //! | `pipes` | Which neighbours get their bulk by fast unicast? | Their answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
@@ -26,6 +26,7 @@
 
 mod auto_rate;
 mod byte_time;
+mod ceiling;
 mod dedicated;
 mod delay;
 mod demand;

@@ -61,6 +61,16 @@ fn the_hops_of_an_access_point_pass_for_no_lower_rate() {
     }
 }
 
+/// Short frames wait behind long ones there, so most pairs of them make bytes seem quick.
+#[test]
+fn a_full_radio_does_not_pass_for_a_faster_one() {
+    for radio in ["", r#"radio.access = "carrier-sense""#, r#"radio.jitter = "1ms""#] {
+        let body = format!("duration = \"40s\"\n{radio}");
+        let [declared, measured] = play_both(2, ["abcdefgh"; 2], "100ms", &body);
+        assert!(measured.0 == 0 && measured.1 > declared.1 * 0.97, "{radio}: {measured:?} {declared:?}");
+    }
+}
+
 #[test]
 fn a_paused_node_does_not_hold_a_slow_radio_at_the_nominal_rate() {
     let body = r#"duration = "16s"

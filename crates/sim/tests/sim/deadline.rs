@@ -1,6 +1,26 @@
-//! Time-sensitive records arrive within 500 ms where that takes more than a repeat or two.
+//! Time-sensitive records arrive within 500 ms where that takes more than a repeat or two. Each case is played with its rate declared, and on `"auto"`.
+
+use rille_check::Report;
 
 use crate::common::*;
+
+/// The `body` of a scenario, and the same with the default rate.
+fn both_rates(body: &str) -> [String; 2] {
+    let measured = match body.contains("radio = {") {
+        true => body.replace("radio = {", "radio = { declared = false,"),
+        false => format!("radio.declared = false\n{body}"),
+    };
+    [body.into(), measured]
+}
+
+/// Plays both, which must keep every promise, and pass the `check`.
+#[track_caller]
+fn play_both(nodes: &str, body: &str, check: impl Fn(&Report) -> bool) {
+    for body in both_rates(body) {
+        let report = play(&scenario(nodes, &body));
+        assert!(check(&report), "{body}\n{report}");
+    }
+}
 
 #[test]
 fn new_warnings_behind_those_that_outlived_a_one_way_cut() {
@@ -14,7 +34,7 @@ fn new_warnings_behind_those_that_outlived_a_one_way_cut() {
           { at = "5s", block = [{ from = "a", to = "b" }, { from = "c", to = "d" }], groups = [["a", "b", "c", "d"], ["e", "f", "g"]] },
           { at = "13s" },
         ]"#;
-    assert!(play(&scenario("abcdefg", body)).urgent.count > 5000);
+    play_both("abcdefg", body, |report| report.urgent.count > 5000);
 }
 
 #[test]
@@ -27,7 +47,7 @@ fn large_warnings_on_a_link_that_keeps_returning() {
           { type = "warning", nodes = ["a"], every = "100ms", arrivals = "periodic", bytes = 1200 },
           { type = "tile", nodes = ["b", "c"], every = "100ms", bytes = 20000 },
         ]"#;
-    assert!(play(&scenario("abc", body)).urgent.count > 300);
+    play_both("abc", body, |report| report.urgent.count > 300);
 }
 
 #[test]
@@ -36,7 +56,7 @@ fn values_of_many_parts_that_are_replaced_before_all_have_arrived() {
         duration = "30s"
         radio = { rate_bps = 5_000_000, mtu = 250, loss = 0.2 }
         load = [{ type = "pose", nodes = ["a", "b"], every = "110ms", arrivals = "periodic", bytes = 3000 }]"#;
-    assert!(play(&scenario("abc", body)).urgent.count > 1000);
+    play_both("abc", body, |report| report.urgent.count > 1000);
 }
 
 #[test]
@@ -48,7 +68,7 @@ fn long_bursts_of_loss_on_a_fast_radio() {
           { type = "pose", nodes = ["a", "b", "c"], every = "300ms", bytes = 56 },
           { type = "warning", nodes = ["a", "d"], every = "100ms", bytes = 20 },
         ]"#;
-    assert!(play(&scenario("abcd", body)).urgent.count > 4000);
+    play_both("abcd", body, |report| report.urgent.count > 4000);
 }
 
 #[test]
@@ -63,7 +83,7 @@ fn senders_that_hear_only_a_hub_do_not_all_take_the_channel() {
               {{ type = "tile", nodes = ["b", "c", "d", "e", "f", "g"], every = "1s", bytes = 20000 }},
             ]"#
         );
-        assert!(play(&scenario("abcdefg", &body)).urgent.count > 4000);
+        play_both("abcdefg", &body, |report| report.urgent.count > 4000);
     }
 }
 
@@ -73,8 +93,7 @@ fn a_replaced_value_that_is_nearly_whole_is_finished() {
         duration = "10s"
         radio = { rate_bps = 5_000_000, mtu = 250, loss = 0.2 }
         load = [{ type = "pose", nodes = ["a", "b"], every = "110ms", arrivals = "periodic", bytes = 3000 }]"#;
-    let report = play(&scenario("abc", body));
-    assert!(report.urgent.received_share > 0.93, "{report}");
+    play_both("abc", body, |report| report.urgent.received_share > 0.93);
 }
 
 #[test]
@@ -89,18 +108,20 @@ fn a_crowd_that_writes_poses_does_not_jam_the_channel() {
           {{ type = "finding", nodes = {writers:?}, from = "4s", every = "60ms", bytes = 80 }},
         ]"#
     );
-    let urgent = play(&scenario(nodes, &body)).urgent;
-    assert!(urgent.late * 1000 < urgent.count, "{urgent:?}");
+    play_both(nodes, &body, |report| report.urgent.late * 1000 < report.urgent.count);
 }
 
-/// The late deliveries in all `seeds`, where luck alone makes a few. Every other promise must hold.
+/// The late deliveries in all `seeds` at the worse of both rates, where luck alone makes a few. Every other promise must hold.
 fn late_deliveries(nodes: &str, seeds: u64, body: &str) -> u64 {
-    let late = |seed| {
+    let late = |seed, body: &str| {
         let urgent = play(&scenario(nodes, &format!("seed = {seed}\ncheck_deadline = false\n{body}"))).urgent;
         assert!(urgent.count > 0);
         urgent.late
     };
-    (1..=seeds).map(late).sum()
+    let [declared, measured] =
+        both_rates(body).map(|body| (1..=seeds).map(|seed| late(seed, &body)).sum::<u64>());
+    println!("{declared} are late with the rate declared, and {measured} without");
+    declared.max(measured)
 }
 
 #[test]
@@ -152,8 +173,9 @@ fn bulk_moves_although_a_slow_disk_puts_every_record_in_danger() {
           { type = "pose", nodes = ["a", "b", "c", "d"], every = "200ms", arrivals = "periodic", bytes = 56 },
           { type = "tile", nodes = ["a", "b"], every = "1s", bytes = 20000 },
         ]"#;
-    let report = play(&scenario("abcd", body));
-    assert!(report.delivered_share > 0.7 && report.urgent.late * 500 < report.urgent.count, "{report}");
+    play_both("abcd", body, |report| {
+        report.delivered_share > 0.7 && report.urgent.late * 500 < report.urgent.count
+    });
 }
 
 #[test]
@@ -185,13 +207,13 @@ fn teammates_that_leave_together_do_not_slow_the_retries_on_a_lossy_link() {
         (0..600).step_by(10).map(turn).collect::<String>()
     );
     // Such a link makes a few records late in any case, so this judges the tail.
-    let p99 = |seed| {
-        let mut scenario = scenario("abcde", &body);
+    let p99 = |seed, body: &str| {
+        let mut scenario = scenario("abcde", body);
         scenario.seed = seed;
         start(&scenario).finish().report.urgent.delay_ms.p99.unwrap()
     };
-    let mean = (1..=6).map(p99).sum::<f64>() / 6.0;
-    assert!(mean < 117.0, "{mean} ms");
+    let means = both_rates(&body).map(|body| (1..=6).map(|seed| p99(seed, &body)).sum::<f64>() / 6.0);
+    assert!(means.iter().all(|mean| *mean < 117.0), "{means:?} ms");
 }
 
 /// A few are still late. Over 30 of each seed are, if the step passes for a queue.
@@ -214,9 +236,11 @@ fn a_step_of_100_ms_in_every_links_delay_makes_few_records_late() {
               {{ type = "warning", nodes = {rovers}, every = "500ms", bytes = 56 }},
             ]"#
         );
-        let urgent = rille_sim::simulate(&scenario("abcdefgh", &body)).unwrap().report.urgent;
-        assert!(urgent.count > 28_000, "{}", urgent.count);
-        urgent.late
+        both_rates(&body).map(|body| {
+            let urgent = rille_sim::simulate(&scenario("abcdefgh", &body)).unwrap().report.urgent;
+            assert!(urgent.count > 28_000, "{}", urgent.count);
+            urgent.late
+        })
     });
-    assert!(late.iter().sum::<u64>() < 50, "{late:?}");
+    assert!((0..2).all(|rate| late.iter().map(|late| late[rate]).sum::<u64>() < 50), "{late:?}");
 }
