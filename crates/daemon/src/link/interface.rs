@@ -78,6 +78,10 @@ impl Interface {
         self.socket.as_ref().map_or(Poll::Pending, |socket| socket.poll_readable(cx))
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.socket.as_ref().is_some_and(RadioSocket::is_crowded)
+    }
+
     /// Takes a waiting datagram that is not this node's own.
     pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], Datagram)> {
         loop {

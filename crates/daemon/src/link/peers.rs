@@ -20,6 +20,8 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// After this silence the interface on which it was last heard may have failed, which the host does not always know. Most of a
 /// record's deadline is then left for the others.
 const DOUBT: Duration = Duration::from_millis(100);
+/// How long a host keeps the frames for an address that does not answer ARP or neighbour discovery.
+const ARP_WAIT: Duration = Duration::from_secs(3);
 /// Datagrams for each frame from an address that has proved nothing. QUIC allows the same factor (RFC 9000, section 8).
 const UNPROVED_COPIES: u8 = 3;
 
@@ -42,6 +44,8 @@ pub struct Peer {
     unproved: Option<(Path, u8)>,
     /// Counts its frames, since a peer without a link is tried at each of its addresses in turn.
     turn: usize,
+    /// When it may next be called through a crowded socket.
+    call_at: Time,
 }
 
 impl Peer {
@@ -88,6 +92,19 @@ impl Peer {
         }
     }
 
+    /// Whether the next frame may leave. Those for a peer that is away wait in the host, and take room in the socket. So while that
+    /// `is_crowded`, one waits at a time, and the rest of the room stays for the peers that are there.
+    pub fn may_be_sent_to(&mut self, now: Time, is_crowded: impl FnOnce() -> bool) -> bool {
+        let is_there = self.is_linked
+            || self.proved.is_some_and(|(_, heard)| now - heard < SILENCE)
+            || self.unproved.is_some_and(|(_, copies)| copies > 0);
+        let may = is_there || now >= self.call_at || !is_crowded();
+        if may {
+            self.call_at = now + ARP_WAIT;
+        }
+        may
+    }
+
     /// Where the next frame goes. Its listed address may be behind any of the node's `interfaces`.
     pub fn paths(&mut self, now: Time, interfaces: usize) -> Vec<Path> {
         self.turn = self.turn.wrapping_add(1);
@@ -95,10 +112,11 @@ impl Peer {
             Some((path, heard)) if self.is_linked && now - heard < SILENCE => vec![path],
             // An idle link counts as up through minutes of silence.
             Some((path, heard)) if self.is_linked || now - heard < SILENCE => {
-                // A peer follows the copy that comes first, so the host's choice of a source has its chance.
+                // A peer follows the copy that comes first. So without a link, the host's choice of a source has its chance.
                 let others =
                     self.other_paths(path, self.turn, interfaces).into_iter().filter(|it| *it != path);
-                let (before, after): (Vec<_>, _) = others.partition(|other| other.leads_like(path));
+                let (before, after): (Vec<_>, _) =
+                    others.partition(|other| !self.is_linked && other.leads_like(path));
                 [before, vec![path], after].concat()
             }
             Some((path, _)) if self.turn.is_multiple_of(2) => vec![path],
@@ -175,6 +193,18 @@ mod tests {
         peer.heard(Time::ZERO, Sender::Unproved(NodeId(1)), path(9));
         let both = vec![path(2), path(9)];
         assert_eq!(next_four(&mut peer, Time::ZERO), [both.clone(), both.clone(), both, vec![path(2)]]);
+    }
+
+    #[test]
+    fn a_crowded_socket_takes_one_call_at_a_time_for_an_absent_peer_and_all_frames_for_one_that_is_heard() {
+        let mut peer = Peer::new(&path(2).address.into());
+        let sent = |peer: &mut Peer, from: u32, is_crowded| {
+            let times = (from..from + 60).map(|tenth| Time::ZERO + Duration::from_millis(100) * tenth);
+            times.filter(|now| peer.may_be_sent_to(*now, || is_crowded)).count()
+        };
+        assert_eq!((sent(&mut peer, 0, true), sent(&mut peer, 60, false)), (2, 60));
+        peer.heard(Time::ZERO + 4 * ARP_WAIT, Sender::Fresh(NodeId(1)), path(2));
+        assert_eq!(sent(&mut peer, 120, true), 60);
     }
 
     /// Two hosts with two addresses on each of two interfaces, whose paths come and go. Each lists the other's first address.

@@ -128,7 +128,8 @@ impl Carrier for RadioLink {
         let route = &mut self.route;
         let datagram = route.datagram(transmit);
         let mut used = Vec::<Path>::new();
-        let mut paths = route.paths(now, transmit.to, transmit.bytes.bulk > 0);
+        let is_crowded = || self.interfaces.iter().any(Interface::is_crowded);
+        let mut paths = route.paths(now, transmit.to, transmit.bytes.bulk > 0, is_crowded);
         if route.is_unanswered(now, transmit.to) {
             let other = |path: &Path| self.interfaces[path.interface].other_source(route, *path);
             paths.extend(Vec::from_iter(paths.iter().filter_map(other)));

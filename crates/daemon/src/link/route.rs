@@ -205,8 +205,14 @@ impl Route {
         }
     }
 
-    /// Where the next frame goes, which is for one node or for all.
-    pub fn paths(&mut self, now: Time, to: Option<NodeId>, has_bulk: bool) -> Vec<Path> {
+    /// Where the next frame goes, which is for one node or for all. A socket [`is_crowded`](Peer::may_be_sent_to) by waiting frames.
+    pub fn paths(
+        &mut self,
+        now: Time,
+        to: Option<NodeId>,
+        has_bulk: bool,
+        is_crowded: impl Fn() -> bool,
+    ) -> Vec<Path> {
         let interfaces = self.named_interfaces().len().max(1);
         match &self.transport {
             Transport::Shared { destination, .. } => match to.and_then(|to| self.peers.get_mut(&to)) {
@@ -217,7 +223,9 @@ impl Route {
             Transport::Serial { .. } => unreachable!("a serial line has no route"),
             Transport::Unicast { .. } => {
                 let peers = self.peers.iter_mut().filter(|(node, _)| to.is_none_or(|to| **node == to));
-                peers.flat_map(|(_, peer)| peer.paths_with_spares(now, interfaces, has_bulk)).collect()
+                let peers =
+                    peers.filter_map(|(_, peer)| peer.may_be_sent_to(now, &is_crowded).then_some(peer));
+                peers.flat_map(|peer| peer.paths_with_spares(now, interfaces, has_bulk)).collect()
             }
         }
     }
@@ -247,11 +255,14 @@ mod tests {
             false,
         );
         let path = |interface, node: usize| Path { interface, address: addresses[node], source: None };
-        assert_eq!(route.paths(Time::ZERO, None, false), [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]);
+        assert_eq!(
+            route.paths(Time::ZERO, None, false, || false),
+            [path(0, 0), path(1, 0), path(0, 2), path(1, 2)]
+        );
 
         route.heard(Time::ZERO, Sender::Fresh(NodeId(2)), path(1, 2));
         route.set_linked(NodeSet::of(NodeId(2)));
-        assert_eq!(route.paths(Time::ZERO, Some(NodeId(2)), false), [path(1, 2)]);
-        assert_eq!(route.paths(Time(100_000), Some(NodeId(2)), false), [path(1, 2), path(0, 2)]);
+        assert_eq!(route.paths(Time::ZERO, Some(NodeId(2)), false, || false), [path(1, 2)]);
+        assert_eq!(route.paths(Time(100_000), Some(NodeId(2)), false, || false), [path(1, 2), path(0, 2)]);
     }
 }

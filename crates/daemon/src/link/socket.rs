@@ -12,6 +12,7 @@ use nix::sys::socket::{
 use nix::sys::time::{TimeVal, TimeValLike};
 use rille_radio::datagram::{self, Usage};
 use rille_types::{Time, Transport};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{
     Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery, ip_mtu, ipv6_mtu, set_ip_mtu_discover, set_ipv6_mtu_discover,
@@ -93,6 +94,11 @@ impl RadioSocket {
             let source = message.address.and_then(ip_address).ok_or(io::ErrorKind::InvalidData)?;
             Ok(Datagram { length: message.bytes, source, destination, arrived, read: now.time })
         })
+    }
+
+    /// Whether frames that have yet to leave take half of its room. Linux then no longer calls it writable.
+    pub fn is_crowded(&self) -> bool {
+        poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0)
     }
 
     /// Sends without waiting. Without a `source`, the host chooses one.
