@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rille_core::Node;
-use rille_log::FsDisk;
+use rille_log::{FsDisk, HeldBlocks};
 use rille_types::{
     Deployment, FileError, NewcomerFile, NodeDir, NodeId, RevisionFile, Team, TeamFile, TeamKey, TeamKeys,
     Transport, parse_toml, read_text_file,
@@ -334,6 +334,7 @@ pub(crate) fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) ->
         }
         file.write_all(content.as_ref())?;
         file.sync_all()?;
+        let _held = HeldBlocks::of(path);
         fs::rename(&draft, path)?;
         sync_parent(path)
     };
@@ -341,6 +342,7 @@ pub(crate) fn replace_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) ->
 }
 
 pub(crate) fn remove_file(path: &Path) -> Result<()> {
+    let _held = HeldBlocks::of(path);
     let remove =
         || if path.try_exists()? { fs::remove_file(path).and_then(|()| sync_parent(path)) } else { Ok(()) };
     remove().with_context(|| format!("cannot remove {}", path.display()))

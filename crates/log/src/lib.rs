@@ -49,8 +49,8 @@ use std::sync::Arc;
 pub use bad_blocks::{RETRY_PAUSE, read_past_bad_blocks};
 pub use check::{Damage, Loss, Report, check};
 pub use disk::{
-    Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, SimDisk, is_reclaimed,
-    take_disk_turns,
+    Archive, Disk, DiskFile, DiskSnapshot, FileTimes, FsDisk, HarmlessChange, HeldBlocks, SimDisk,
+    is_reclaimed, take_disk_turns,
 };
 use format::{Entry, SegmentNo};
 pub use lease::Lease;

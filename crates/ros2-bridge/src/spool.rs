@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use rille_log::HeldBlocks;
 
 use crate::positions::Position;
 use crate::state::make_directory;
@@ -128,7 +129,9 @@ impl Spool {
     /// Deletes the segments that have nothing after the turn `done`.
     pub fn release(&mut self, done: u64) -> Result<()> {
         while let Some(segment) = self.segments.pop_front_if(|it| it.last <= done) {
-            match fs::remove_file(self.path(segment.first)) {
+            let path = self.path(segment.first);
+            let _held = HeldBlocks::of(&path);
+            match fs::remove_file(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 outcome => outcome?,
             }

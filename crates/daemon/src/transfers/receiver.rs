@@ -119,7 +119,7 @@ impl Incoming {
     /// Drops what has arrived, and frees its room.
     fn empty(&mut self, shelf: &Shelf, id: FileId, stage: Stage) {
         self.start_again(stage);
-        let _ = shelf.open(id).and_then(|file| file.set_len(0));
+        let _ = shelf.empty(id);
     }
 
     /// Starts a check, unless one is under way.

@@ -250,7 +250,7 @@ impl Sender {
             let written = catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await;
             if is_delivered && matches!(written, Err(Error::DiskFull(_))) {
                 // The copy may be what takes the note's room.
-                shelf.open(id)?.set_len(0)?;
+                shelf.empty(id)?;
             }
             written?;
             file.take_epoch(catalog, shelf, id)?;

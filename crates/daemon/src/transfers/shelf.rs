@@ -10,6 +10,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use rille_log::HeldBlocks;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -128,6 +129,11 @@ impl Shelf {
         })
     }
 
+    /// Frees the room of a file's bytes. The disk must know of that before another file [takes the blocks](HeldBlocks).
+    pub fn empty(&self, id: FileId) -> io::Result<()> {
+        self.open(id).and_then(|file| file.set_len(0).and_then(|()| file.sync_data()))
+    }
+
     /// Durably, since a file that comes back after a power cut would be handed over or sent again.
     pub fn remove_bytes(&self, id: FileId) -> Result<()> {
         if remove(self.path(id))? { Ok(File::open(&self.0)?.sync_all()?) } else { Ok(()) }
@@ -148,6 +154,7 @@ impl Shelf {
 
 /// Returns whether it was there.
 fn remove(path: PathBuf) -> Result<bool> {
+    let _held = HeldBlocks::of(&path);
     match fs::remove_file(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         outcome => outcome.map(|()| true).with_context(|| format!("cannot remove {}", path.display())),

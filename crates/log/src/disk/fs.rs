@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, SeekFrom, StatxFlags, Timespec, Timestamps};
 
 use super::turns::in_turn;
-use super::{Disk, DiskFile, FileTimes};
+use super::{Disk, DiskFile, FileTimes, HeldBlocks};
 
 /// The least time between two syncs that nobody waits for. Each wears the flash as a small commit does.
 const LAZY_SYNC_PAUSE: Duration = Duration::from_secs(1);
@@ -27,6 +27,8 @@ pub struct FsDisk {
     harmless_above: Vec<u64>,
     lazy_syncs: OnceLock<SyncSender<LazySync>>,
     frees: OnceLock<SyncSender<()>>,
+    /// The files that renames have replaced since the names were synced.
+    replaced: Mutex<Vec<HeldBlocks>>,
 }
 
 /// A file whose contents are to be synced, and one whose times are.
@@ -123,6 +125,7 @@ impl FsDisk {
             harmless_above: Vec::new(),
             lazy_syncs: OnceLock::new(),
             frees: OnceLock::new(),
+            replaced: Mutex::default(),
         })
     }
 
@@ -230,6 +233,7 @@ impl Disk for FsDisk {
 
     fn create(&self, file: &str) -> io::Result<Arc<dyn DiskFile>> {
         let create = |path: &Path| {
+            let _held = HeldBlocks::of(path);
             FsFile::open(path, File::options().read(true).write(true).create(true).truncate(true))
         };
         let file = self.change(file, create)?;
@@ -242,27 +246,37 @@ impl Disk for FsDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.change(from, |from| fs::rename(from, self.directory.path.join(to)))
+        let to = self.directory.path.join(to);
+        self.change(from, |from| {
+            let held = HeldBlocks::of(&to);
+            fs::rename(from, &to).map(|()| self.replaced.lock().expect("no holder panics").extend(held))
+        })
     }
 
     fn remove(&self, file: &str) -> io::Result<()> {
-        self.change(file, |path| fs::remove_file(path))
+        self.change(file, |path| {
+            let _held = HeldBlocks::of(path);
+            fs::remove_file(path)
+        })
     }
 
-    /// Without a journal, a file that is only removed goes on claiming its blocks on the disk for some seconds. If a new
-    /// segment takes them and the power fails, `e2fsck` may delete that.
     fn reclaim(&self, names: &[String], is_needed: bool) {
-        let empty = |name: &String| {
-            let file = self.change(name, |path| File::options().write(true).open(path));
-            let file = self.remove(name).and(file).ok()?;
-            // A snapshot that marks it from now on finds that it has gone, and starts over. One with another name is somebody's copy.
-            let may_go = (is_needed || file.try_lock().is_ok()) && file.metadata().ok()?.nlink() == 0;
-            (may_go && file.set_len(0).is_ok()).then_some(file)
+        let open_and_remove = |path: &Path| {
+            let opened = (HeldBlocks::of(path), File::options().write(true).open(path));
+            fs::remove_file(path).map(|()| opened)
         };
-        // With a journal, the first sync does the work of all.
-        for file in Vec::from_iter(names.iter().filter_map(empty)) {
-            in_turn(|| file.sync_data()).ok();
-        }
+        let empty = |name: &String| {
+            let (held, file) = self.change(name, open_and_remove).ok()?;
+            // A snapshot that marks it from now on finds that it has gone, and starts over. One with another name is somebody's copy.
+            let may_go = |file: &File| {
+                (is_needed || file.try_lock().is_ok())
+                    && file.metadata().is_ok_and(|found| found.nlink() == 0)
+            };
+            file.ok().filter(may_go).map(|file| file.set_len(0));
+            held
+        };
+        // All go before any is synced. With a journal, the first sync then does the work of all.
+        drop(Vec::from_iter(names.iter().filter_map(empty)));
     }
 
     fn free_soon(&self) {
@@ -272,6 +286,7 @@ impl Disk for FsDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
+        let _replaced = std::mem::take(&mut *self.replaced.lock().expect("no holder panics"));
         in_turn(|| self.directory.file.sync_all())?;
         self.directory.check_name()
     }

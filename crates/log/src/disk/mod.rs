@@ -1,6 +1,7 @@
 //! The few file operations that the log needs, so that it runs alike on a real disk and a simulated one.
 
 mod fs;
+mod held;
 mod sim;
 mod snapshot;
 mod turns;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use fs::{FsDisk, HarmlessChange};
+pub use held::HeldBlocks;
 pub use sim::{Archive, SimDisk};
 pub use snapshot::{DiskSnapshot, is_reclaimed};
 pub use turns::take_disk_turns;
@@ -25,7 +27,7 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     /// Makes an empty file, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
-    /// Renames a file, in place of any called `to`.
+    /// Renames a file, in place of any called `to`, which may keep its room until [`sync_names`](Self::sync_names).
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
