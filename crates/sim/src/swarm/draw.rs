@@ -52,6 +52,7 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
         Focus::Keep if seed.is_multiple_of(3) => draw.custody(),
         Focus::Keep => return draw.case_with_keep(seed),
         Focus::Crowds => draw.crowds(),
+        Focus::Crashes => draw.crashes(),
         Focus::Roles => return draw.case_with_roles(seed),
         Focus::Messages => return draw.case_with_messages(seed),
         Focus::Keys => {

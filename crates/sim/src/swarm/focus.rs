@@ -51,6 +51,8 @@ pub enum Focus {
     Revisions,
     /// Crowds that send poses, and keep splitting, joining and losing nodes.
     Crowds,
+    /// Slow disks, brief time-sensitive records, and a crash about every second.
+    Crashes,
 }
 
 impl Focus {

@@ -4,6 +4,7 @@ mod clients;
 mod conflicts;
 mod contacts;
 mod copies;
+mod crashes;
 mod crowds;
 mod deadline;
 mod detours;

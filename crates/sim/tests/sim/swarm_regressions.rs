@@ -45,6 +45,7 @@ in_parts!(the_first_cases_of_partial_copies_give_no_wrong_answer: assert_clean(F
 in_parts!(the_first_cases_with_a_keep_give_no_wrong_answer: assert_clean(Focus::Keep, 1..=12, 10));
 in_parts!(the_first_cases_of_full_teams_give_no_wrong_answer: assert_clean(Focus::Full, 1..=16, 10));
 in_parts!(the_first_cases_of_crowds_give_no_wrong_answer: assert_clean(Focus::Crowds, 1..=16, 10));
+in_parts!(the_first_cases_of_crashes_give_no_wrong_answer: assert_clean(Focus::Crashes, 1..=320, 10));
 in_parts!(the_first_cases_with_guests_give_no_wrong_answer: assert_clean(Focus::Guests, 1..=16, 10));
 in_parts!(the_first_cases_of_many_hops_give_no_wrong_answer: assert_clean(Focus::Hops, 1..=16, 10));
 in_parts!(the_first_large_teams_give_no_wrong_answer: assert_clean(Focus::Large, 1..=4, 10));
