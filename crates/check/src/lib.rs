@@ -31,5 +31,5 @@ pub use report::*;
 pub use rille_claims::{Change, Outcome, Request};
 pub use routes::Routes;
 pub use setup::Setup;
-pub use spells::Spells;
+pub use spells::{PROMISED_SYNC, Spells};
 pub use violation::{Promise, Violation};

@@ -12,7 +12,7 @@ use crate::world::WAKING;
 /// A link with this latency makes no neighbours for the 500 ms.
 pub(crate) const NEIGHBOUR_LATENCY: Duration = Duration::from_millis(150);
 /// P6 holds with an fsync of this length, whatever else the scenario has.
-const PROMISED_SYNC: Duration = Duration::from_millis(50);
+pub const PROMISED_SYNC: Duration = Duration::from_millis(50);
 /// A node looks only now and then whether its disk has room again.
 const NOTICING_ROOM: Duration = Duration::from_secs(5);
 

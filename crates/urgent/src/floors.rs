@@ -53,6 +53,13 @@ pub struct FloorFlags {
     owes_floors: bool,
 }
 
+impl FloorFlags {
+    /// Whether the next boot will find the flags of the brief types, if it lacks a value that is accepted now.
+    pub(super) fn cover_unsaved(&self) -> bool {
+        !self.is_unsaved && !self.is_stopping
+    }
+}
+
 /// Stages a type's flag, or its absence. Returns whether that is a change.
 fn set_flag(store: &mut Store, kind: TypeId, flag: Option<Incomplete>) -> bool {
     let key = store.type_prefix(kind);
@@ -105,7 +112,15 @@ impl Urgent {
         until.is_none_or(|until| *expires >= Some(self.expires(id.kind, until.0 as i64)))
     }
 
-    /// The same for the values of its own origin.
+    /// Whether a crash may have taken a successor of an own survivor, which had left [unsaved](super::unsaved). The type may
+    /// have been given a longer expiry since. Its flag has other causes after a lack of room, or in the oldest formats.
+    pub(super) fn may_precede_unsaved(&self, store: &Store, record: &Record) -> bool {
+        !self.has_all_floors(record)
+            && !self.flags.lacked_room.contains(&record.id.kind)
+            && store.stored_format >= 4
+    }
+
+    /// Whether floors would tell of a newer value of its own origin.
     pub(super) fn is_guarded(&self, record: &Record) -> bool {
         self.has_all_floors(record)
             || self.flags.lacked_room.contains(&record.id.kind) && self.board.floor(record) > 0

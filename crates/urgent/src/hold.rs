@@ -39,6 +39,9 @@ const QUESTION_BYTES: usize = 4;
 
 pub struct ValueHold {
     stage: ValueStage,
+    /// How many commits must end before the disk is sure to have what the first greeting has changed.
+    commits_to_save: u8,
+    is_committing: bool,
     /// The own values from this version on are held.
     first_version: u64,
     /// But not those from before the hold whose keys were that far ahead. These are their floors, by their keys in the table.
@@ -119,6 +122,8 @@ impl ValueHold {
         let names = HoldNames::load(store);
         let mut hold = Self {
             stage,
+            commits_to_save: 0,
+            is_committing: false,
             first_version,
             finals,
             this_boot,
@@ -195,6 +200,19 @@ impl ValueHold {
 
     pub(super) fn has_ended(&self) -> bool {
         self.stage == ValueStage::Ended
+    }
+
+    /// Whether it would stay ended through a crash.
+    pub(super) fn has_ended_durably(&self) -> bool {
+        self.has_ended() && self.commits_to_save == 0
+    }
+
+    pub(super) fn begin_commit(&mut self) {
+        self.is_committing = true;
+    }
+
+    pub(super) fn settle(&mut self) {
+        (self.is_committing, self.commits_to_save) = (false, self.commits_to_save.saturating_sub(1));
     }
 
     fn save(&self, store: &mut Store) {
@@ -279,7 +297,11 @@ impl Urgent {
             {
                 held_from = Some(self.hold.first_version);
             }
+            if is_behind || !matches!(stage, ValueStage::Intact(_)) {
+                self.hold.commits_to_save = 1 + u8::from(self.hold.is_committing);
+            }
             self.hold.stage = ValueStage::Ended;
+            self.unsaved.review();
         }
         store.note_greeter(from, greeting);
         let first_version = misled_from.into_iter().chain(held_from).min()?;

@@ -189,23 +189,36 @@ impl Urgent {
     }
 
     /// Takes a durable record of this node's, written at `born`, with its coder if it is shared.
-    pub fn publish(&mut self, now: Time, mut record: Record, coder: Option<Coder>, mut born: Time) {
-        let error = self.suspends.error_since(born);
-        suspends::age(&mut record, error);
-        born = born - error;
+    pub fn publish(&mut self, now: Time, mut record: Record, coder: Option<Coder>, born: Time) {
         let id = record.id;
-        match coder.map(|coder| Outgoing { record: record.clone(), coder, born: born.0 as i64, since: born })
+        if let Some(coder) = coder
+            && !self.unsaved.take_saved(id.kind)
         {
-            Some(value) if self.schema[id.kind].policy == Policy::Latest => {
-                self.thinning.entry(id.kind).or_default().hold(value);
-                self.release(now, id.kind, false);
-            }
-            Some(outgoing) => self.add_to_stream(now, outgoing),
-            None => {}
+            self.send_own(now, record.clone(), coder, born);
         }
+        let born = self.allow_for_suspends(&mut record, born);
         let mut post = Post::in_stream(record, self.boots.before(now, id), self.boots.disk);
         post.written = Written::at(born);
         self.post(now, post);
+    }
+
+    /// Gives a new record to its feed, and not to this node's readers.
+    pub(super) fn send_own(&mut self, now: Time, mut record: Record, coder: Coder, born: Time) {
+        let (kind, born) = (record.id.kind, self.allow_for_suspends(&mut record, born));
+        let outgoing = Outgoing { record, coder, born: born.0 as i64, since: born };
+        if self.schema[kind].policy == Policy::Latest {
+            self.thinning.entry(kind).or_default().hold(outgoing);
+            self.release(now, kind, false);
+        } else {
+            self.add_to_stream(now, outgoing);
+        }
+    }
+
+    /// Ages a record by what the clock can have missed since it was `born`. Returns its birth by that.
+    fn allow_for_suspends(&self, record: &mut Record, born: Time) -> Time {
+        let error = self.suspends.error_since(born);
+        suspends::age(record, error);
+        born - error
     }
 
     /// The room that a frame needs for the held versions that it would release.

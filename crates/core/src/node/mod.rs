@@ -244,6 +244,7 @@ impl Node {
             .min(self.tick_at)
             .min(self.tidying.due())
             .min(self.urgent.revivals.due())
+            .min(self.urgent.unsaved.due())
             .min(self.commits.due())
             .min(self.claims.poll_at())
             .min(self.bulk.wants.poll_at())
@@ -343,6 +344,7 @@ impl Node {
         self.links.expire(now);
         self.decide_waiting_writes(now);
         self.decide_room_waits(now, false);
+        self.urgent.send_unsaved(now, &mut self.store);
         let (bulk, cx) = self.bulk(now);
         bulk.follow_links(&cx);
         self.follow_wants(now);

@@ -45,6 +45,8 @@ pub struct Accepted {
     call: Option<CallId>,
     /// Whether it ends the hold of time-sensitive values. Its records are their copies.
     ends_hold: bool,
+    /// Whether it is an application's write of one record.
+    is_single: bool,
     receipts: Vec<Receipt>,
     /// Its time-sensitive records, each with its birth.
     urgent: Vec<(Record, Option<Coder>, Time)>,
@@ -68,6 +70,7 @@ impl Accepted {
         Self {
             call,
             ends_hold: false,
+            is_single: false,
             receipts,
             urgent,
             encoded,
@@ -390,6 +393,7 @@ impl Node {
         self.store.run_clock(now, wall_ms);
         let born = now - batch.age;
         let mut write = Accepted::new(Some(call));
+        write.is_single = batch.records().len() == 1;
         write.receipts.reserve_exact(batch.records().len());
         write.encoded.reserve_exact(most_bytes(batch.records()));
         write.table_bytes = self.table_bytes(batch.records());
@@ -453,7 +457,11 @@ impl Node {
         let (id, (no, place)) = (*id, write.places.back().expect("the record's place"));
         self.store.note_birth(now, id, (*no, place.end - size), born);
         record.expires = Some(self.urgent.expires(id.kind, born.0 as i64));
-        let coder = stamp.map(|stamp| self.urgent.coder(now, &mut self.store, &record, stamp.is_ahead));
+        let coder = stamp.map(|stamp| {
+            let coder = self.urgent.coder(now, &mut self.store, &record, stamp.is_ahead);
+            self.urgent.note_accepted((now, born), (&record, &coder), stamp, write.is_single);
+            coder
+        });
         write.urgent.push((record, coder, born));
         id
     }

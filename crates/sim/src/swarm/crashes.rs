@@ -65,7 +65,8 @@ impl Draw {
 
     fn brief_traffic(&mut self) {
         let times = (0.0, self.duration);
-        for (kind, policy, gaps) in [("pose", "latest", [0.1, 0.2, 0.7]), ("warning", "all", [0.2, 0.5, 3.0])] {
+        for (kind, policy, gaps) in [("pose", "latest", [0.1, 0.2, 0.7]), ("warning", "all", [0.2, 0.5, 3.0])]
+        {
             let (expiry, every) = (self.one_of([2.0, 5.0, 10.0, 10.0]), self.one_of(gaps));
             self.kind(kind, policy, "time-sensitive");
             self.set("expiry", time(expiry));

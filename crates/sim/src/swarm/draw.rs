@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rille_check::PROMISED_SYNC;
 use rille_scenario::{HEADER_BYTES, Scenario};
 
 use super::Focus;
@@ -79,7 +80,8 @@ fn case_without_wants(focus: Focus, seed: u64) -> String {
     }
     let text = head + &draw.tables;
     let scenario = Scenario::parse(&text).unwrap_or_else(|error| panic!("drew a wrong scenario: {error}"));
-    format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario))
+    let is_too_slow = focus == Focus::Crashes && scenario.sync > PROMISED_SYNC;
+    format!("check_deadline = {}\n{text}", deadline_is_possible(&scenario) && !is_too_slow)
 }
 
 /// Some paths are reached only when several draws agree, so a few cases are made for them.
