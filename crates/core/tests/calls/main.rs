@@ -56,6 +56,7 @@ mod team;
 mod tokens;
 mod undecodable;
 mod unicast;
+mod unsaved;
 mod upgrades;
 mod urgent;
 mod urgent_coding;

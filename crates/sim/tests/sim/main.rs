@@ -30,6 +30,7 @@ mod reunion;
 mod scenarios;
 mod search;
 mod shares;
+mod slow_disks;
 mod slow_radios;
 mod status;
 mod steps;
