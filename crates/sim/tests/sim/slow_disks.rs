@@ -31,5 +31,5 @@ const NODES: &str = r#"node = [{ name = "a" }, { name = "b" }, { name = "c" }, {
 fn poses_are_in_time_and_leave_tiles_their_air_with_fsyncs_of_300_ms() {
     let [quick, slow] = ["5ms", "300ms"].map(|sync| play_rovers(&format!("{NODES}\ndisk.sync = \"{sync}\"")));
     assert!(slow.urgent.late == 0 && slow.urgent.count > 5000, "{slow}");
-    assert!(slow.delivered_share.unwrap() > quick.delivered_share.unwrap() - 0.02, "{quick}\n{slow}");
+    assert!(slow.delivered_share > quick.delivered_share - 0.02, "{quick}\n{slow}");
 }
