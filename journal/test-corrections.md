@@ -1028,3 +1028,9 @@ A second model found the builds level on 960 other seeds. A true ratio of 0.85 i
 
 That test demanded 0.82 of seed 1, where f13f1fa6 has 0.827 and the new code 0.818. Over ten seeds the two differ by −0.009 to +0.012, and their means are 0.857 and 0.856.
 It now demands a mean of 0.84 over eight seeds, where both have 0.845. That margin is smaller than the old one. A second model agreed, and found the builds level on eight other seeds.
+
+## A first log that is shown a made-up floor
+
+In `disks-9100009` a client shows a node an own version that it never gave out, before that first log has had a voter's answer. A write above `max_bytes` then gets `CatchingUp`, and the simulator demanded `TooLarge`.
+But a new log in place of a lost one, whose client kept its floors, sees just the same, and may lack a revision that allows the write. `a_first_log_that_is_shown_an_own_version_puts_off_a_write_that_a_lost_revision_allows` plays that history.
+The checker already allowed a misled node to refuse reads. It now allows that node this answer too, and only for a write that it could have refused for good.

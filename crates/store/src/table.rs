@@ -125,6 +125,8 @@ pub const ORIGINAL: u8 = b':';
 /// The disk's [incarnation](super::Store::incarnation), if it has had a fault. With a type number and an earlier
 /// incarnation: where that `none` stream ended in the backup.
 pub const INCARNATION: u8 = b'i';
+/// The incarnation in which the disk has [heard the team](super::Store::has_heard_team), although its claims had not recovered.
+pub const HEARD_TEAM: [u8; 2] = [INCARNATION, 0];
 /// Present while the node has subscriptions, or waits for those of an earlier boot.
 pub const SUBSCRIBED: u8 = b'j';
 /// The budget that the log works to, with its [overdraft](super::room::overdraft).

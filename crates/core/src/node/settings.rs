@@ -17,7 +17,7 @@ const TELLING_TIME: Duration = Duration::from_secs(10);
 pub struct OwnSettings {
     /// The revision that this boot runs on.
     pub revision: u32,
-    /// Whether a disk fault has ceased to count, although the claims have not recovered.
+    /// Whether disk faults have ceased to count for this boot, although the claims have not recovered.
     is_fault_settled: bool,
 }
 
@@ -34,9 +34,9 @@ impl Node {
             () if self.claims.machine.newest_revision() > self.settings.revision => {
                 Some("has yet to take up the team's newest revision")
             }
-            () if self.may_have_lost_changes() => {
-                Some("has had a disk fault, and has yet to hear whether the team has changed its settings")
-            }
+            () if self.may_have_lost_changes() => Some(
+                "has signs of a disk fault, and has yet to hear whether the team has changed its settings",
+            ),
             () => None,
         }
     }
@@ -56,9 +56,14 @@ impl Node {
 
     /// Whether a disk fault may have taken changes of the team, which this node has yet to learn again.
     fn may_have_lost_changes(&self) -> bool {
-        !self.settings.is_fault_settled
-            && self.claims.machine.may_have_forgotten_rosters()
+        !self.settings.is_fault_settled && self.has_unheard_fault()
+    }
+
+    /// Whether no boot has heard the team since the last sign of a fault.
+    fn has_unheard_fault(&self) -> bool {
+        self.claims.machine.may_have_forgotten_rosters()
             && (self.store.incarnation() != 0 || self.store.hold_stage() == Some(Stage::Behind))
+            && !self.store.has_heard_team()
     }
 
     /// Takes an operator's word that no teammate can bring those changes. Returns whether the node was waiting for them.
@@ -82,7 +87,10 @@ impl Node {
 
     /// Tells the store how sure this node is.
     pub(super) fn follow_settings(&mut self, now: Time) {
-        self.settings.is_fault_settled |= self.may_have_lost_changes() && self.has_heard_all(now);
+        if self.has_unheard_fault() && self.has_heard_all(now) {
+            self.settings.is_fault_settled = true;
+            self.store.note_heard_team();
+        }
         let machine = &self.claims.machine;
         let settings = match () {
             () if self.settings_doubt().is_some() => Settings::Doubted,

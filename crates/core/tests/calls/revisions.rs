@@ -1,10 +1,13 @@
 //! A node whose settings may be older than the team's.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use rille_claims::{Change, Outcome, Request, Revision};
-use rille_core::{Notice, Refusal};
+use rille_core::{Floor, Keys, Node, Notice, Read, Refusal};
 use rille_log::SimDisk;
-use rille_types::Role::{Member, Observer, Voter};
-use rille_types::{Keep, KeepChanges, NodeId, NodeSet, Retention};
+use rille_types::Role::{Member, Observer, Relay, Voter};
+use rille_types::{Keep, KeepChanges, NodeId, NodeSet, Policy, Retention};
 
 use crate::claims::{answer, problems};
 use crate::roles::{give_role, team_of};
@@ -150,6 +153,53 @@ fn a_lone_voter_on_a_lost_disk_doubts_its_settings_until_it_has_met_a_teammate()
         team.run(15);
         assert_eq!(team.nodes[0].settings_doubt(), None, "{role}");
     }
+}
+
+#[test]
+fn the_end_of_a_doubt_outlasts_restarts_and_no_further_fault() {
+    for roles in [[Voter, Member, Member], [Relay, Voter, Voter]] {
+        let mut team = team_of(&roles, None);
+        let doubts_alone = |team: &mut Script, disk: SimDisk| {
+            team.group(&[1, 2]);
+            team.replace_disk(0, disk);
+            team.run(15);
+            let doubts = team.nodes[0].settings_doubt().is_some();
+            team.group(&[0, 1, 2]);
+            team.run(20);
+            doubts
+        };
+        let disk = SimDisk::new(9);
+        assert!(doubts_alone(&mut team, disk.clone()), "{roles:?}");
+        assert!(!doubts_alone(&mut team, disk.clone()), "{roles:?}");
+        let backup = disk.copy_files();
+        assert!(!doubts_alone(&mut team, disk), "{roles:?}");
+        assert!(doubts_alone(&mut team, backup), "{roles:?}");
+    }
+}
+
+/// A first log cannot tell a made-up floor from one that an earlier log of its node has given out.
+#[test]
+fn a_first_log_that_is_shown_an_own_version_puts_off_a_write_that_a_lost_revision_allows() {
+    let mut team = Script::new(3, None);
+    let kind = team.add_urgent_type(Policy::Latest, Duration::from_secs(2));
+    let first_team = team.team.clone();
+    let too_large = vec![0; first_team.types[kind.index()].limits.unwrap().max_bytes + 1];
+    team.run(3);
+    team.team.types[kind.index()].limits.as_mut().unwrap().max_bytes += 1;
+    revise(&mut team, &[0, 1, 2]);
+    team.write(0, kind, "", &too_large);
+    let version = team.write(0, LATEST, "key", b"value").version;
+
+    (team.team, team.revision) = (first_team, 0);
+    team.group(&[1, 2]);
+    let disk = SimDisk::new(9);
+    Node::format(&team.team, NodeId(0), Arc::new(disk.clone())).unwrap();
+    team.replace_disk(0, disk);
+    let floors = vec![Floor { kind: LATEST, key: "key".into(), origin: NodeId(0), version }];
+    let read = Read { kind: LATEST, keys: Keys::One("key".into()), each_origin: false, floors };
+    assert!(team.nodes[0].read(team.now, &read).is_err());
+    team.run(1);
+    assert!(matches!(team.call_write(0, kind, &[("", &too_large)]), Err(Refusal::CatchingUp(_))));
 }
 
 #[test]

@@ -450,9 +450,10 @@ impl Application {
             Err(refusal) => refusal,
         };
         let kind = kind.index();
+        let may_lack_revision = cx.may_lack_revision || self.stranger.has_misled;
         let fair = match refusal {
             Refusal::TooLarge(_) if self.limited[kind] => Some(Path::WriteRefusedForSize),
-            Refusal::CatchingUp(_) if cx.may_lack_revision && (self.limited[kind] || cx.may_be_full) => {
+            Refusal::CatchingUp(_) if may_lack_revision && (self.limited[kind] || cx.may_be_full) => {
                 Some(Path::WriteRefusedForSize)
             }
             Refusal::OverRate(_) => Some(Path::WriteRefusedForRate),

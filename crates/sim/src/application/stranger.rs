@@ -14,12 +14,14 @@ use crate::recorder::Path;
 #[derive(Default)]
 pub struct Stranger {
     open: Vec<SubscriptionId>,
+    /// Whether it has shown its node a past of that node's own, which is the same sign as a lost disk gives.
+    pub has_misled: bool,
 }
 
 impl Stranger {
     /// Subscribes with places in boots that never were, or far beyond the end of those that it knows.
     pub fn present_token(&mut self, memory: &Memory, rng: &mut impl Rng, cx: &mut Context) {
-        let origin = pick_origin(rng, cx);
+        let origin = self.pick_origin(rng, cx);
         let mut token = Token::default();
         if rng.random_bool(0.7) {
             for kind in cx.team.type_ids() {
@@ -38,7 +40,7 @@ impl Stranger {
 
     /// Reads and subscribes with versions that nobody wrote.
     pub fn present_floors(&mut self, memory: &Memory, rng: &mut impl Rng, cx: &mut Context) {
-        let origin = pick_origin(rng, cx);
+        let origin = self.pick_origin(rng, cx);
         let mut floors = Vec::new();
         for kind in cx.team.type_ids().filter(|kind| cx.team.types[kind.index()].policy == Policy::Latest) {
             let key = memory.draw_key(kind, rng).unwrap_or("unknown").to_owned();
@@ -71,13 +73,14 @@ impl Stranger {
             while cx.node.next_event(cx.local, subscription).is_some() {}
         }
     }
-}
 
-/// The node that the untruth is about.
-fn pick_origin(rng: &mut impl Rng, cx: &mut Context) -> NodeId {
-    let origin = cx.team.everyone().iter().choose(rng).expect("a team has nodes");
-    if origin == cx.me {
-        cx.observe(Observation::Misled(origin));
+    /// The node that the untruth is about.
+    fn pick_origin(&mut self, rng: &mut impl Rng, cx: &mut Context) -> NodeId {
+        let origin = cx.team.everyone().iter().choose(rng).expect("a team has nodes");
+        if origin == cx.me {
+            self.has_misled = true;
+            cx.observe(Observation::Misled(origin));
+        }
+        origin
     }
-    origin
 }

@@ -55,6 +55,16 @@ impl Store {
         table::save(&mut self.log, &[table::INCARNATION], &next);
     }
 
+    /// Whether this disk has heard all that the team can tell of its changes, since it last turned out to have lost something.
+    pub fn has_heard_team(&self) -> bool {
+        table::load(&self.log, &table::HEARD_TEAM) == Some(self.incarnation())
+    }
+
+    pub fn note_heard_team(&mut self) {
+        let incarnation = self.incarnation();
+        table::save(&mut self.log, &table::HEARD_TEAM, &incarnation);
+    }
+
     /// Notes how far each `none` stream reaches on a disk that may have been restored, before this boot adds to it.
     pub fn note_local_ends(&mut self) {
         if self.hold_stage() != Some(Stage::Behind) || self.opened_damaged() {
