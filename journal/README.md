@@ -93,6 +93,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | entry | question | choice |
 | --- | --- | --- |
 | [claims-on-full-and-old-disks](claims-on-full-and-old-disks.md) | How does a full node end its tasks, and which missed boot voids an ending? | In batches, with no name saved twice. Only one that has confirmed a grant. |
+| [rounds-wait-for-room](rounds-wait-for-room.md) | How do renewals go on a full disk? | They wait above the last room, and a seal leaves some for its checkpoint. |
 | [claims](claims.md) | How is a task granted once, with no leader? | Majority rounds, whose messages are records. |
 | [rosters](rosters.md) | How does the team change? | The next roster is chosen like a task's owner. |
 | [old-settings](old-settings.md) | What may a node decide by settings that may be old? | Nothing for good. One gate holds pruning, and the log remembers `"always"`. |

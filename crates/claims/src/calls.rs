@@ -145,7 +145,7 @@ impl Claims {
             self.run_jobs(&task);
         }
         for lane in [Lane::Callers, Lane::Background] {
-            while let Some(task) = self.calls.turns.next(lane) {
+            while let Some(task) = self.calls.turns.next(lane, self.batch_bytes) {
                 self.run_jobs(&task);
             }
         }
@@ -185,7 +185,7 @@ impl Claims {
 
     fn step_jobs(&mut self, task: &str, lane: Lane) {
         let (votes, may_soon_close) = (self.votes(), self.may_soon_close(task));
-        let has_turn = task == ROSTER || self.calls.turns.is_free(task, lane);
+        let has_turn = task == ROSTER || self.calls.turns.is_free(task, lane, self.batch_bytes);
         while self.calls.jobs.contains_key(task) {
             let may_hold = self.may_hold(task);
             let queue = self.calls.jobs.get_mut(task).expect("it has a queue");

@@ -25,6 +25,7 @@ use crate::succession::Succession;
 use crate::tasks::Tasks;
 #[cfg(test)]
 use crate::tests::Mistake;
+use crate::turns::LANE_BYTES;
 use crate::wire::{Message, Position};
 use crate::withdrawals::Withdrawals;
 use crate::{Config, DiskState, Output, Request, TaskState, TaskView};
@@ -95,6 +96,8 @@ pub struct Claims {
     pub(crate) unsent_bytes: u64,
     /// The largest message that the host's disk can take.
     pub(crate) largest_message: u64,
+    /// How many bytes of rounds each lane may have open.
+    pub(crate) batch_bytes: usize,
     pub(crate) views_before: BTreeMap<String, TaskView>,
     pub(crate) outputs: VecDeque<Output>,
     #[cfg(test)]
@@ -166,6 +169,7 @@ impl Claims {
             snapshot_bytes: u64::MAX,
             unsent_bytes: 0,
             largest_message: u64::MAX,
+            batch_bytes: LANE_BYTES,
             views_before: BTreeMap::new(),
             outputs: VecDeque::new(),
             config,

@@ -17,6 +17,8 @@ pub struct Limits {
     pub budget: u64,
     /// A segment is sealed by the commit that takes it to this size.
     pub segment: u64,
+    /// The same on a disk that has room for the budget.
+    budgeted_segment: u64,
     pub reserve: u64,
     /// See [`Log::want_room`].
     pub wanted: u64,
@@ -30,18 +32,19 @@ impl Limits {
         Self {
             budget,
             segment: segment_for(budget),
-            reserve: (budget / 16).min(LARGEST_RESERVE),
+            budgeted_segment: segment_for(budget),
+            reserve: Log::reserve_for(budget),
             wanted: 0,
             lacks_files: false,
         }
     }
 
-    /// Without a budget, segments are as for one of half the room that other files leave. The reserve stays, for when
+    /// Where other files leave less than the budget, segments are as for one of half that room. The reserve stays, for when
     /// those take more.
     pub fn follow(&mut self, usage: &Usage) {
-        if self.budget == u64::MAX {
-            self.segment = segment_for(usage.free.saturating_add(usage.files + usage.reserve) / 2);
-        }
+        let share = usage.free.saturating_add(usage.files + usage.reserve);
+        let of_disk = if share < self.budget { segment_for(share / 2) } else { LARGEST_SEGMENT };
+        self.segment = self.budgeted_segment.min(of_disk);
     }
 
     /// How much of the table one commit adds to a checkpoint that is being rewritten.
@@ -68,6 +71,8 @@ pub struct Usage {
     /// The disk's free space, and the room that the tail has beyond its length.
     free: u64,
     pub ahead: u64,
+    /// The part of that room which a seal would use up.
+    pub padding: u64,
     /// The free space when `files` were last true. A running commit takes some before it is counted there.
     settled_free: u64,
     /// Whether the free space was looked at while the running commit had an older figure.
@@ -76,6 +81,8 @@ pub struct Usage {
     headroom: u64,
     /// The part of that for checkpoints.
     checkpoint_headroom: u64,
+    /// What the next seal appends to them.
+    checkpoint_due: u64,
     /// The most that compacting one segment is given.
     largest_segment: u64,
     /// The size of the running commit.
@@ -134,6 +141,11 @@ impl Log {
     /// Compacting a large segment may have to wait for that.
     pub fn least_reserve(&self) -> u64 {
         self.limits.reserve + self.limits.segment
+    }
+
+    /// The size of the reserve with a budget.
+    pub fn reserve_for(budget: u64) -> u64 {
+        (budget / 16).min(LARGEST_RESERVE)
     }
 
     /// The part of the reserve that only commits get, and no rewrite of the checkpoints.
@@ -265,10 +277,16 @@ impl Log {
         self.room_in_budget().saturating_sub(bytes).min(self.limits.reserve) / 2
     }
 
-    /// Whether the tail has room that a new one might not get. A log that must reclaim some is sealed all the same.
+    /// Whether the tail has room that a new one might not get. A log that must reclaim some is sealed all the same, while
+    /// its checkpoints can still follow, unless that would use up the room in place of freeing it.
     pub(crate) fn needs_room_of_tail(&self) -> bool {
-        let Usage { free, ahead, .. } = self.usage;
-        ahead > 0 && free - ahead < ROOM_FOR_SEAL && self.room() > self.least_reserve() / 4
+        let Usage { free, ahead, padding, checkpoint_due, .. } = self.usage;
+        // An earlier boot's filler is no reason to wait.
+        let harmless = (self.limits.budgeted_segment / 32 + 8 * BLOCK).min(self.room() / 8);
+        padding > harmless.max(free - ahead)
+            || ahead > 0
+                && free - ahead < ROOM_FOR_SEAL
+                && self.room() > self.least_reserve() / 4 + checkpoint_due
     }
 
     pub(crate) fn usage_with(&self, writer: &Writer) -> Usage {
@@ -281,9 +299,11 @@ impl Log {
             free: writer.free + ahead,
             settled_free: writer.free + ahead,
             ahead,
+            padding: writer.tail.as_ref().map_or(0, TailFile::room_in_length),
             free_is_stale: false,
             headroom: segment + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
             checkpoint_headroom: writer.checkpoint.headroom(),
+            checkpoint_due: writer.checkpoint.room_to_append(),
             largest_segment: self.store.catalog.largest_footprint().min(most),
             in_flight: 0,
             table_in_flight: 0,

@@ -7,7 +7,7 @@ use super::scripts::{A, B, C, call, claim, group};
 use super::world::World;
 use crate::saved::Key;
 use crate::wire::{Link, Message, decode, encode};
-use crate::{Change, Outcome, Request, USUAL_ENTRY_BYTES, notes};
+use crate::{Change, Outcome, Request, TaskState, USUAL_ENTRY_BYTES, notes};
 
 const TASKS: usize = 600;
 /// Both lanes' rounds, each with a decision and a next step.
@@ -92,6 +92,28 @@ fn a_choice_does_not_wait_behind_renewals() {
     (0..12).for_each(|_| _ = world.trip(NodeSet::all(3)));
     assert_eq!(world.answers[A.index()], Some(Outcome::Picked { task, fence: 2 }));
     assert!(!world.claims(A).shared_fences.is_empty());
+}
+
+#[test]
+fn a_renewal_that_waits_for_room_confirms_no_old_number() {
+    let world = &mut World::new(3, 1, None);
+    world.move_to(A, &guest(1));
+    world.boot(A);
+    world.settle(world.team());
+    assert_eq!(call(world, A, claim()), Outcome::Granted { fence: 1 });
+    world.move_to(A, &guest(2));
+    for request in [Request::Mine, claim()] {
+        world.boot(A);
+        world.tell(A, |claims| claims.note_batch(0));
+        world.answers[A.index()] = None;
+        world.ask(A, request);
+        (0..20).for_each(|_| _ = world.trip(world.team()));
+        assert_eq!(world.answers[A.index()], None);
+        assert!(world.claims(A).tasks().iter().all(|task| task.state == TaskState::Unconfirmed));
+    }
+    world.tell(A, |claims| claims.note_batch(1));
+    world.settle(world.team());
+    assert_eq!((&world.answers[A.index()], &world.verdict), (&Some(Outcome::Granted { fence: 2 }), &Ok(())));
 }
 
 #[test]

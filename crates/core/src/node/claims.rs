@@ -13,7 +13,7 @@ use rille_claims::{
     Sighting, TaskState, TaskView,
 };
 use rille_log::RunNo;
-use rille_store::{Section, Stage, Store, largest_in_budget, most_room_of_tasks};
+use rille_store::{Section, Stage, Store, largest_batch, largest_in_budget, most_room_of_tasks};
 use rille_types::{NodeId, NodeSet, Role, Roles, Time};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
@@ -271,8 +271,17 @@ impl Node {
         }
     }
 
+    /// Tells the machine what fits on this disk, and on the teammates'.
+    fn note_room_for_claims(&mut self) {
+        let machine = &mut self.claims.machine;
+        machine.note_room(self.store.largest_claims_message());
+        let batches = machine.capacities().map(|(_, capacity)| largest_batch(capacity));
+        let batch = batches.fold(largest_batch(machine.capacity()), u64::min);
+        machine.note_batch(if self.store.lacks_room_for_rounds() { 0 } else { batch });
+    }
+
     pub(super) fn step_claims(&mut self, now: Time) {
-        self.claims.machine.note_room(self.store.largest_claims_message());
+        self.note_room_for_claims();
         self.claims.machine.tick(now);
         while let Some(output) = self.claims.machine.poll() {
             match output {

@@ -44,6 +44,7 @@ mod readdressing;
 mod reading;
 mod recipients;
 mod refill;
+mod renewals;
 mod retirement;
 mod revisions;
 mod roles;

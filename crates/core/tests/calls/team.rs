@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
+use rille_claims::Fingerprint;
 use rille_core::{
     Archive, Archived, CallId, Config, Event, Keys, Node, Notice, Read, Receipt, Refusal, Start, Subscribe,
     SubscriptionId, Token, Values, Write,
@@ -48,6 +49,8 @@ pub struct Script {
     boots: u64,
     /// The names of the clocks that have started again.
     clocks: BTreeMap<usize, Option<u64>>,
+    /// Those of the nodes that have been [rebooted](Self::reboot).
+    fingerprints: BTreeMap<usize, Fingerprint>,
 }
 
 impl Script {
@@ -81,6 +84,7 @@ impl Script {
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
             clocks: BTreeMap::new(),
+            fingerprints: BTreeMap::new(),
         };
         for node in 0..size {
             Node::format(&script.team, NodeId(node as u8), Arc::new(script.disks[node].clone())).unwrap();
@@ -136,7 +140,7 @@ impl Script {
             me: NodeId(node as u8),
             boot,
             clock,
-            fingerprint: Default::default(),
+            fingerprint: self.fingerprints.get(&node).cloned().unwrap_or_default(),
         };
         Node::open(config, Arc::new(self.disks[node].clone()), self.now)
     }
@@ -145,6 +149,15 @@ impl Script {
     pub fn restart(&mut self, node: usize) {
         self.clocks.insert(node, Some(self.boots));
         self.restart_process(node);
+    }
+
+    /// The same on a computer that names its disk and its kernel's boot, so that the next reboot renews its tasks.
+    pub fn reboot(&mut self, node: usize) {
+        let mut fingerprint = Fingerprint::default();
+        fingerprint.insert(Fingerprint::DISKS, node as u32);
+        fingerprint.insert(Fingerprint::KERNEL_BOOT, self.boots as u32);
+        self.fingerprints.insert(node, fingerprint);
+        self.restart(node);
     }
 
     /// The same on a clock without a name, so that no later boot can date what this one writes.

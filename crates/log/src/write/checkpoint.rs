@@ -112,6 +112,8 @@ pub struct Checkpoint {
     /// The journal of the snapshot that a seal has yet to write.
     sealed_journal: Vec<u8>,
     rewrite: Option<Rewrite>,
+    /// Whether that needs the room of one of the old files.
+    pub replaces_copy: bool,
 }
 
 impl Checkpoint {
@@ -130,6 +132,7 @@ impl Checkpoint {
             condensed_journal: 0,
             sealed_journal: Vec::new(),
             rewrite: None,
+            replaces_copy: false,
         }
     }
 
@@ -149,8 +152,18 @@ impl Checkpoint {
 
     /// For a disk on which no seal fits: removes one of two intact files, if that leaves room to rewrite both.
     pub fn drop_bloated_copy(&mut self, disk: &dyn Disk, table: &Table) {
-        if !self.needs_everything && u64::from(self.end) > self.room_to_rewrite(table) + 2 * ROOM_FOR_SEAL {
-            self.needs_everything = true;
+        if self.spare_copy() > self.room_to_rewrite(table) + 2 * ROOM_FOR_SEAL {
+            self.drop_copy(disk);
+        }
+    }
+
+    /// The room of one file, if the other is as good.
+    pub fn spare_copy(&self) -> u64 {
+        if self.needs_everything { 0 } else { self.end.into() }
+    }
+
+    fn drop_copy(&mut self, disk: &dyn Disk) {
+        if !std::mem::replace(&mut self.needs_everything, true) {
             disk.remove(CHECKPOINTS[1]).and_then(|()| disk.sync_names()).ok();
         }
     }
@@ -176,12 +189,16 @@ impl Checkpoint {
             + CHECKPOINT_COPIES * (self.journal.len() + self.sealed_journal.len()) as u64
     }
 
+    /// The room that both copies take for the table's changes since the last snapshot.
+    pub fn room_to_append(&self) -> u64 {
+        2 * (self.journal.len() + self.sealed_journal.len()) as u64
+    }
+
     /// The room that the new copies have yet to take, if a rewrite ends with the next seal.
     pub fn room_to_rewrite(&self, table: &Table) -> u64 {
         let whole = footprint_of_copies((table.bytes() + self.snapshot_bytes) as u32);
-        let missed = 2 * (self.journal.len() + self.sealed_journal.len()) as u64;
         let begun = self.rewrite.as_ref().filter(|rewrite| rewrite.footprint() > 0);
-        begun.map_or(whole, |rewrite| 2 * rewrite.unwritten(table) + missed)
+        begun.map_or(whole, |rewrite| 2 * rewrite.unwritten(table) + self.room_to_append())
     }
 
     /// Whether a rewrite would free an eighth of the room.
@@ -237,6 +254,9 @@ impl Checkpoint {
 
     pub fn write(&mut self, disk: &dyn Disk, snapshot: &Snapshot, reserve: &mut Reserve) {
         let journal = std::mem::take(&mut self.sealed_journal);
+        if std::mem::take(&mut self.replaces_copy) && self.has_new_copies() {
+            self.drop_copy(disk);
+        }
         match self.try_write(disk, &journal, snapshot, reserve) {
             Ok(()) if self.has_new_copies() => self.snapshot_bytes = snapshot.entries.len(),
             Ok(()) => self.covered = Some(snapshot.tail),
@@ -302,6 +322,7 @@ impl Checkpoint {
     }
 
     fn abandon_rewrite(&mut self, disk: &dyn Disk) {
+        self.replaces_copy = false;
         if let Some(rewrite) = self.rewrite.take() {
             rewrite.abandon(disk);
         }

@@ -133,7 +133,13 @@ impl Writer {
             spare::recycle(&*self.disk, &name).ok();
         }
         if let Some(seal) = plan.seal.take() {
+            let room = self.tail.as_ref().map_or(0, TailFile::room);
             self.seal = Some(seal.of(self.tail.take()));
+            // The last room of a full disk must not lie free until the next tail is made.
+            if self.free < ROOM_FOR_SEAL && room > 0 {
+                self.seal.iter_mut().for_each(Seal::sync_closed);
+                self.reserve.grow_to(&*self.disk, plan.reserve, room + ROOM_FOR_SEAL);
+            }
         }
         let (was_sealing, mut indexed) = (self.is_sealing(), Vec::new());
         self.stepped = has_stepped || was_sealing && (may_step || creates_tail);
@@ -248,8 +254,8 @@ impl Writer {
         tail.size = tail.size.max(end);
         let least = (ahead / 2).min(SMALL_COMMIT as u64);
         if tail.size <= end + least && plan.seal.is_none() {
-            // What the segment's last commit leaves of the filler is wasted.
-            let most = if end < plan.segment_size { plan.segment_size + least + 1 } else { u64::MAX };
+            // What the segment's last commit leaves of the filler is wasted. A tail that is overlong may be sealed at any time.
+            let most = if end < plan.segment_size { plan.segment_size + least + 1 } else { end + 2 * least };
             tail.fill_to(most.min(end + ahead));
         }
         Ok(())
@@ -259,16 +265,12 @@ impl Writer {
     /// Its name is then durable, and its header is not yet.
     fn create_tail(&mut self, name: SegmentName, room: Range<u64>) -> io::Result<&mut TailFile> {
         self.seal.iter_mut().for_each(Seal::sync_closed);
-        let (disk, name) = (&*self.disk, &name.file());
+        let (disk, name) = (&*self.disk.clone(), &name.file());
         let (room_from, ahead) = (room.start.min(room.end), room.end);
         let mut file = disk.create(name)?;
         let capacity = match file.set_aside(room_from..ahead) {
             Ok(()) => ahead,
-            Err(error)
-                if is_lack_of_room(&error)
-                    && self.reserve.size() > ahead / 2
-                    && disk.rename(RESERVE, name).is_ok() =>
-            {
+            Err(error) if is_lack_of_room(&error) && self.yield_reserve(name, ahead) => {
                 disk.create(RESERVE).ok();
                 let reserve = std::mem::replace(&mut self.reserve, Reserve::open(disk));
                 file = disk.open(name)?;
@@ -281,6 +283,20 @@ impl Writer {
         let tail = self.tail.insert(TailFile::new(file, FIRST_FRAME.into(), capacity));
         tail.room_from = room.start;
         Ok(tail)
+    }
+
+    /// Gives the reserve's file the tail's `name`, unless it is small and the disk has more. Returns whether it did.
+    ///
+    /// A tail keeps its length, so it never gives that room back. What the checkpoint needs to let segments go stays outside.
+    fn yield_reserve(&mut self, name: &str, ahead: u64) -> bool {
+        let (size, free) = (self.reserve.size(), self.disk.free_space().unwrap_or(0));
+        if size <= free.min(ahead / 2) {
+            return false;
+        }
+        let (due, most) = (self.checkpoint.room_to_append(), size.saturating_sub((size / 4).max(ahead / 8)));
+        let for_seal = if due <= most + free { size / 4 + due } else { 0 };
+        self.reserve.shrink_to(size - for_seal.saturating_sub(free).min(most) / BLOCK * BLOCK);
+        self.disk.rename(RESERVE, name).is_ok()
     }
 }
 

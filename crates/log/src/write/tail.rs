@@ -20,6 +20,8 @@ pub struct TailFile {
     pub size: u64,
     /// The length that the [proof's file](super::proof) durably says it has.
     pub proven_size: u64,
+    /// The length that the file had when this boot took it up. That of the reserve's is far ahead of the commits.
+    first_length: u64,
     /// The length that it has room for.
     capacity: u64,
     /// Its length at the last sync that has changed that, and the [sure capacity](Self::sure_capacity) since.
@@ -32,7 +34,17 @@ pub struct TailFile {
 
 impl TailFile {
     pub fn new(file: Arc<dyn DiskFile>, size: u64, capacity: u64) -> Self {
-        Self { file, size, proven_size: 0, capacity, synced: (0, 0), is_guarded: false, room_from: 0 }
+        let first_length = file.size().unwrap_or(size);
+        Self {
+            file,
+            size,
+            first_length,
+            proven_size: 0,
+            capacity,
+            synced: (0, 0),
+            is_guarded: false,
+            room_from: 0,
+        }
     }
 
     /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
@@ -61,6 +73,11 @@ impl TailFile {
     /// The room that it has beyond its length.
     pub fn room(&self) -> u64 {
         self.capacity.saturating_sub(format::in_blocks(self.size))
+    }
+
+    /// The part of that which a seal would not give back, since the [length stays](Self::close).
+    pub fn room_in_length(&self) -> u64 {
+        self.first_length.saturating_sub(format::in_blocks(self.size))
     }
 
     /// Writes a commit. If that has the segment's block of `zeros`, the file gets a hole there, unless it reaches that far already.

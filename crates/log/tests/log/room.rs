@@ -1,5 +1,7 @@
 //! Budgets, compaction and full disks.
 
+use std::ops::Range;
+
 use rand::Rng;
 use rille_log::{Disk, Log, RunNo, SimDisk};
 
@@ -103,6 +105,37 @@ fn checkpoints_of_a_busy_table_do_not_fill_a_small_disk() {
         assert!(log.room() > 5 << 20, "{changes}: {}", log.room());
         assert_eq!(open(&disk, None).entries_from(&[]).filter(|(_, value)| value[0] == 11).count(), 5000);
     }
+}
+
+#[test]
+fn a_checkpoint_makes_way_for_a_rewrite_that_has_no_room_and_a_power_cut_then_loses_nothing() {
+    const KEYS: usize = 9000;
+    /// Rewrites a hundred keys in each commit, until one fails. Returns how many have succeeded.
+    fn rewrite(log: &mut Log, commits: Range<usize>) -> usize {
+        let is_saved = |commit: &usize| {
+            let keys = commit % 90 * 100..(commit % 90 + 1) * 100;
+            keys.for_each(|key| log.put(&key.to_be_bytes(), &[(commit / 90) as u8; 290]));
+            log.commit(0).is_ok()
+        };
+        commits.take_while(is_saved).count()
+    }
+    let full = SimDisk::new(0);
+    full.set_capacity(Some(12 << 20));
+    assert_eq!(rewrite(&mut open(&full, None), 0..900), 900);
+    let mut cuts_without_twin = 0;
+    for operations in 0..300 {
+        let disk = full.snapshot();
+        let mut log = open(&disk, None);
+        disk.halt_after(operations);
+        let saved = rewrite(&mut log, 900..990);
+        cuts_without_twin += usize::from(!disk.list().unwrap().contains(&"checkpoint-b".into()));
+        disk.crash(operations);
+        let log = open(&disk, None);
+        let is_saved = |(key, (_, value)): &(usize, (_, &[u8]))| value[0] >= 9 + u8::from(*key < saved * 100);
+        let whole = log.entries_from(&[]).enumerate().filter(is_saved).count();
+        assert_eq!((log.opened_damaged(), whole), (false, KEYS), "{operations}");
+    }
+    assert!(cuts_without_twin > 0);
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //!
 //! A snapshot makes up for any of them, so a node keeps only the newest for absent teammates. And
 //! one without room takes them in step with its neighbours, so that each stretch can be pruned before the next comes.
+//!
+//! Invariant: rounds never take the last room of a disk, in which the node starts and frees their messages. They wait instead.
 
 use rille_claims::{Capacity, SNAPSHOT_SPACING, USUAL_ENTRY_BYTES};
 use rille_log::{Log, RunNo};
@@ -12,6 +14,18 @@ use crate::{Run, Section, Store, table};
 
 /// Teammates are told of a disk with less than this many bytes. More hold millions of names, which fill the memory first.
 const SMALL_DISK: u64 = 4 << 30;
+
+/// A commit of teammates' messages leads to at most so many times their size in votes and entries.
+const ECHO_FACTOR: u64 = 4;
+/// A batch of rounds may have this part of the reserve. A step of both lanes then fits in the room that rounds leave.
+const BATCHES_IN_RESERVE: u64 = 128;
+/// About two frames.
+const LEAST_INTAKE: u64 = 2 << 10;
+
+/// The bytes of rounds that a node with this capacity can answer at once. A budget can be passed, and a disk cannot.
+pub fn largest_batch(Capacity { budget, disk }: Capacity) -> u64 {
+    disk.map_or(u64::MAX, |_| Log::reserve_for(budget.unwrap_or(u64::MAX)) / BATCHES_IN_RESERVE)
+}
 
 /// The room of task names at which a node with this capacity can take no more.
 pub fn most_room_of_tasks(Capacity { budget, disk }: Capacity) -> u64 {
@@ -45,7 +59,7 @@ impl Store {
     /// as much, beside the whole reserve and the tail's room, or no segment is sealed. A few names fit in any case.
     fn disk_for_names(&self) -> u64 {
         let (disk, kept) = (self.log.share_of_disk(), self.log.kept_reserve());
-        disk.saturating_sub(kept).min(disk.saturating_sub(3 * kept).saturating_mul(2).max(kept))
+        disk.saturating_sub(kept).min(disk.saturating_sub(3 * kept).saturating_mul(2).max(kept)).max(disk / 8)
     }
 
     /// What the log has, and may still take.
@@ -76,16 +90,30 @@ impl Store {
             () if !self.is_full(Class::MissionCritical) => None,
             // A window may pass any budget, since it has the votes that free it.
             () if !self.log.is_disk_the_limit() => Some(in_step()),
-            () if self.is_full(Class::Claims) => Some(run.prefix()),
+            () if self.lacks_room_for_rounds() => Some(run.prefix()),
             // A disk cannot be passed, so no window comes before the last is pruned. That paces this node's rounds too.
-            () => Some(in_step().min(run.pruned + 2 * (self.claims_window() + SNAPSHOT_SPACING))),
+            () => {
+                let windows = run.pruned + 2 * (self.claims_window() + SNAPSHOT_SPACING);
+                let part = self.room_for_rounds() / ECHO_FACTOR / self.schema.team.nodes.len() as u64;
+                Some(in_step().min(windows).min(run.durable().max(run.pruned) + part.max(LEAST_INTAKE)))
+            }
         }
     }
 
-    /// A commit must fit in the disk's free space, or else in the reserve. A budget can be passed.
+    /// Whether the disk is so full that this node starts no round, and takes no teammate's.
+    pub fn lacks_room_for_rounds(&self) -> bool {
+        self.log.is_disk_the_limit() && self.room_for_rounds() == 0
+    }
+
+    fn room_for_rounds(&self) -> u64 {
+        self.log.room().saturating_sub(self.room_kept_from_urgent() / 2)
+    }
+
+    /// A commit must fit in the disk's free space, or else in the reserve, and leave some to rounds. A budget can be passed.
     pub fn largest_claims_message(&self) -> u64 {
         let free = self.log.free_space();
-        if self.log.is_disk_the_limit() { free.max(self.log.room().saturating_sub(free)) } else { u64::MAX }
+        let fitting = free.max(self.log.room().saturating_sub(free)).min(self.room_for_rounds() / 2);
+        if self.log.is_disk_the_limit() { fitting } else { u64::MAX }
     }
 
     /// Sets or removes an entry of the claims.
@@ -152,6 +180,7 @@ impl Store {
     }
 
     fn claims_window(&self) -> u64 {
-        self.largest_record() / 4 / self.schema.team.nodes.len() as u64
+        let of_disk = if self.log.is_disk_the_limit() { self.disk_bytes() / 8 } else { u64::MAX };
+        self.largest_record().min(of_disk) / 4 / self.schema.team.nodes.len() as u64
     }
 }

@@ -27,6 +27,7 @@ impl Node {
         self.store.set_in_range(self.links.neighbours);
         self.store.set_out_of_reach(self.links.out_of_reach(now, self.store.teammates()));
         self.claims.machine.set_capacity(self.store.capacity(self.claims.machine.capacity()));
+        self.note_room_for_claims();
         let missing = match self.claims.machine.obstacle() {
             Some(Obstacle::Silence(nodes) | Obstacle::Recovering(_, nodes)) => Some(nodes),
             _ => self.group().and_then(|group| self.claims.machine.lacked_by(group)),
@@ -114,6 +115,9 @@ impl Node {
                  resume --claims` on one node that says this.",
                 names(NodeSet::all(machine.roster().size))
             ),
+            _ if self.store.lacks_room_for_rounds() => "Claims wait, and so do the new fencing numbers that a reboot gives this \
+                                                        node's tasks: its disk is full. Make room on it."
+                .into(),
             _ if !at_odds.is_empty() => format!(
                 "The team files of {} have another `disk_faults` than this node's, so their votes on claims do not \
                  count here. Give every node the same number.",

@@ -7,6 +7,8 @@ Expected: no commit fails, and `my_tasks` answers.
 --control: only its process restarts.
 """
 
+# Variants: --teammates
+
 import asyncio
 import subprocess
 import sys

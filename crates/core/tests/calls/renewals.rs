@@ -1,0 +1,170 @@
+//! A reboot renews every task that its node holds. That takes no node down, however little room the disks have.
+
+use std::sync::Arc;
+
+use rille_claims::{Outcome, Request};
+use rille_core::{Node, Notice};
+use rille_log::SimDisk;
+use rille_types::NodeId;
+
+use crate::claims::problems;
+use crate::team::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Makes calls on node 0, all at once, and waits two minutes at most for their answers.
+fn ask(team: &mut Script, requests: impl IntoIterator<Item = Request>) -> Option<Vec<Outcome>> {
+    let calls =
+        requests.into_iter().filter_map(|request| team.nodes[0].claim(team.now, request).ok()).count();
+    let mut answers = Vec::new();
+    for _ in 0..60_000 {
+        if answers.len() == calls {
+            return Some(answers);
+        }
+        team.step();
+        answers.extend(team.notices[0].drain(..).filter_map(|notice| match notice {
+            Notice::Claim(_, outcome) => Some(outcome),
+            _ => None,
+        }));
+    }
+    None
+}
+
+/// Node 0 holds up to so many tasks with names of `length` bytes. Returns how many.
+fn hold(team: &mut Script, tasks: usize, length: usize) -> usize {
+    team.reboot(0);
+    team.run(3);
+    let name = |number| format!("{number:x<length$}");
+    let claim =
+        |first| ask(team, (first..tasks.min(first + 100)).map(name).map(Request::Claim)).unwrap().len();
+    (0..tasks).step_by(100).map(claim).sum()
+}
+
+fn small_disk(seed: u64, bytes: u64) -> SimDisk {
+    let disk = SimDisk::new(seed);
+    disk.allow_set_aside();
+    disk.set_capacity(Some(bytes));
+    disk
+}
+
+fn team_on_disks(size: usize, budget: Option<u64>, bytes: u64) -> Script {
+    let mut team = Script::new(size, budget);
+    for node in 0..size {
+        let disk = small_disk(node as u64, bytes);
+        Node::format(&team.team, NodeId(node as u8), Arc::new(disk.clone())).unwrap();
+        team.replace_disk(node, disk);
+    }
+    team
+}
+
+/// Other files take all that is free.
+fn fill(disk: &SimDisk) {
+    disk.set_capacity(Some(disk.used()));
+}
+
+/// Each reboot gives each task the next fencing number.
+fn reboot_often(team: &mut Script, tasks: usize, reboots: u64) {
+    for fence in 2..reboots + 2 {
+        team.reboot(0);
+        let answers = ask(team, [Request::Mine]);
+        let Some([Outcome::Mine(held)]) = answers.as_deref() else { panic!("no list for number {fence}") };
+        assert!(held.len() == tasks && held.iter().all(|(_, it)| *it == fence), "number {fence}");
+    }
+}
+
+#[test]
+fn renewals_go_on_where_other_files_have_filled_disks() {
+    for (budget, tasks, reboots) in
+        [(None, 2000, 12), (Some(16 * MIB), 2000, 6), (Some(16 * MIB), 30, 100), (Some(4 * MIB), 100, 30)]
+    {
+        for full in [0..1, 1..3] {
+            let team = &mut team_on_disks(3, budget, 64 * MIB);
+            assert_eq!(hold(team, tasks, 20), tasks);
+            team.disks[full].iter().for_each(fill);
+            reboot_often(team, tasks, reboots);
+        }
+    }
+}
+
+#[test]
+fn renewals_wait_for_room_while_a_program_takes_all_that_is_freed() {
+    for (budget, tasks) in [(None, 2000), (Some(16 * MIB), 500), (Some(4 * MIB), 100)] {
+        for full in [0..1, 1..3] {
+            let team = &mut team_on_disks(3, budget, 64 * MIB);
+            hold(team, tasks, 20);
+            let (mut fence, mut waits) = (1, 0);
+            while waits < 5 {
+                team.reboot(0);
+                team.nodes[0].claim(team.now, Request::Mine).unwrap();
+                let is_answer = |notice: &Notice| matches!(notice, Notice::Claim(..));
+                let answer = (0..10_000).find_map(|_| {
+                    team.disks[full.clone()].iter().for_each(fill);
+                    team.step();
+                    team.notices[0].drain(..).find(is_answer)
+                });
+                match answer {
+                    Some(answer) => fence = raised(&answer, tasks, fence),
+                    None => waits += 1,
+                }
+            }
+            let said: String = full.clone().map(|node| problems(team, node)).collect();
+            assert!(said.contains("Claims wait"), "{budget:?}: {said}");
+            team.disks.iter().for_each(|disk| disk.set_capacity(None));
+            team.run(30);
+            raised(
+                &team.notices[0].drain(..).find(|it| matches!(it, Notice::Claim(..))).unwrap(),
+                tasks,
+                fence,
+            );
+        }
+    }
+}
+
+/// Demands a list of all tasks, each with a number above `fence`. Returns the highest.
+fn raised(answer: &Notice, tasks: usize, fence: u64) -> u64 {
+    let Notice::Claim(_, Outcome::Mine(held)) = answer else { panic!("{answer:?}") };
+    assert!(held.len() == tasks && held.iter().all(|(_, it)| *it > fence));
+    held.iter().map(|(_, fence)| *fence).max().unwrap()
+}
+
+#[test]
+fn renewals_fit_on_disks_that_are_smaller_than_the_budget() {
+    let team = &mut team_on_disks(5, Some(1 << 30), 12 * MIB);
+    assert_eq!(hold(team, 4000, 242), 4000);
+    team.in_range[4] = false;
+    reboot_often(team, 4000, 3);
+}
+
+#[test]
+fn renewals_fit_beside_more_names_than_would_now_be_admitted() {
+    let team = &mut team_on_disks(3, None, 64 * MIB);
+    assert_eq!(hold(team, 7800, 242), 7800);
+    team.run(10);
+    team.disks.iter().for_each(|disk| disk.set_capacity(Some(disk.used().max(12 * MIB))));
+    reboot_often(team, 7800, 3);
+}
+
+#[test]
+fn claims_go_on_with_a_disk_of_six_mib() {
+    let team = &mut team_on_disks(3, None, 6 * MIB);
+    team.run(3);
+    for round in 0..40 {
+        let tasks = || (0..100).map(|number| format!("{:x<242}", round % 5 * 100 + number));
+        assert_eq!(ask(team, tasks().map(Request::Claim)).map(|it| it.len()), Some(100), "round {round}");
+        assert_eq!(ask(team, tasks().map(Request::Release)), Some(vec![Outcome::Done; 100]), "round {round}");
+    }
+}
+
+#[test]
+fn a_voter_is_refilled_at_the_limit_of_names() {
+    let team = &mut team_on_disks(5, None, 12 * MIB);
+    assert!(hold(team, 8000, 242) > 5000);
+    team.replace_disk(4, small_disk(9, 12 * MIB));
+    for _ in 0..60 {
+        for request in [Request::Release, Request::Claim] {
+            assert!(ask(team, [request(format!("{:x<242}", 0))]).is_some());
+        }
+        team.run(1);
+    }
+    assert!(team.nodes[4].status(team.now).voting);
+}
