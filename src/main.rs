@@ -95,7 +95,7 @@ fn main() -> ExitCode {
     rille_program::heed_children();
     let is_node = matches!(cli.command, Command::Node(_) | Command::Tether(_));
     if is_node {
-        rille_daemon::keep_freed_memory();
+        rille_daemon::set_up_heap();
     }
     if is_node || matches!(cli.command, Command::Run(_)) {
         rille_daemon::map_code_on_huge_pages();

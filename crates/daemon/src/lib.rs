@@ -48,7 +48,7 @@ pub use directory::{
     read_newcomers, read_team_file, read_text, write_team_file,
 };
 pub use growth::is_chosen;
-pub use heap::keep_freed_memory;
+pub use heap::set_up_heap;
 pub use huge_pages::map_code_on_huge_pages;
 pub use keys::{Revoked, new_key, read_key, read_keys, revoke_old_key, write_keys};
 pub use moves::keep_signs_of_move;
@@ -79,7 +79,7 @@ pub struct Options {
     pub skew: Skew,
 }
 
-/// Runs the node of `dir` until SIGTERM or SIGINT. Call [`keep_freed_memory`] first.
+/// Runs the node of `dir` until SIGTERM or SIGINT. Call [`set_up_heap`] first.
 pub fn run(dir: &NodeDir, options: Options) -> anyhow::Result<()> {
     // A node that has lost a thread or a task would look healthy and do only half its work. A restart mends that.
     let report = std::panic::take_hook();
