@@ -209,8 +209,11 @@ impl<'a> Member<'a> {
         if self.process.is_some() && !self.paused {
             let (counters, coded) = self.meter.read_counters(&self.dir).await;
             self.recorder.observe(Observation::Counters(self.node, counters));
-            for (kind, bytes) in (0..).zip(coded) {
-                self.recorder.observe(Observation::Coded(rille_types::TypeId(kind), bytes));
+            for (name, bytes) in coded {
+                // The checker knows only the scenario's types, and a revision may have added others.
+                if let Some(kind) = self.recorder.team.type_id(&name) {
+                    self.recorder.observe(Observation::Coded(kind, bytes));
+                }
             }
         }
     }

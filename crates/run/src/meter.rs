@@ -1,5 +1,6 @@
 //! Measures what one node's processes use, and what they count.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,7 +19,7 @@ pub(crate) struct Meter {
     pub used: Process,
     /// This boot's counters when they were last read.
     counted: proto::Counters,
-    coded: Vec<TypeBytes>,
+    coded: BTreeMap<String, TypeBytes>,
 }
 
 impl Meter {
@@ -26,17 +27,16 @@ impl Meter {
         self.used.max_start = self.used.max_start.max(after);
     }
 
-    /// What the node has counted since the last reading, in all and for each type.
-    pub async fn read_counters(&mut self, dir: &NodeDir) -> (Counters, Vec<TypeBytes>) {
+    /// What the node has counted since the last reading, in all and for each type by its name.
+    pub async fn read_counters(&mut self, dir: &NodeDir) -> (Counters, Vec<(String, TypeBytes)>) {
         let status = tokio::time::timeout(PATIENCE, Client::new(dir.socket()).status()).await;
         let Ok(Ok(proto::Status { counters: Some(now), types, .. })) = status else {
             return Default::default();
         };
-        self.coded.resize(types.len(), TypeBytes::default());
-        let totals =
-            types.iter().map(|kind| TypeBytes { written: kind.written_bytes, sent: kind.sent_bytes });
-        let coded =
-            self.coded.iter_mut().zip(totals).map(|(before, totals)| before.rise_to(totals)).collect();
+        let coded = Vec::from_iter(types.into_iter().map(|kind| {
+            let totals = TypeBytes { written: kind.written_bytes, sent: kind.sent_bytes };
+            (kind.name.clone(), self.coded.entry(kind.name).or_default().rise_to(totals))
+        }));
         let before = std::mem::replace(&mut self.counted, now);
         let rise = |count: fn(&proto::Counters) -> u64| count(&now).saturating_sub(count(&before));
         let counters = Counters {
