@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io::Write;
+use std::time::UNIX_EPOCH;
 
 use mcap::records::{MessageHeader, Metadata};
 use mcap::write::NoSeek;
@@ -22,7 +23,9 @@ pub struct McapFile<'a, W: Write> {
     schema: u16,
     channels: BTreeMap<(TypeId, NodeId), Channel>,
     /// The time of the last record. A gap has none of its own.
-    time: u64,
+    time: Option<u64>,
+    /// The gaps ahead of the first record, which wait for its time.
+    leading_gaps: Vec<RecordId>,
 }
 
 #[derive(Default)]
@@ -38,8 +41,12 @@ struct Channel {
 
 impl Channel {
     /// A record with an earlier time than the one before it may only have arrived first. If it lies further on in the
-    /// log, the clock has gone back.
+    /// log, the clock has gone back, or compaction has moved it there. The two look alike, so a shift ends where the
+    /// stream's times rise without it.
     fn follow_clock(&mut self, time: u64, place: FramePlace) {
+        if self.last.is_some_and(|(_, last)| time > last) {
+            self.shift = 0;
+        }
         if place > self.furthest.0 {
             self.shift = self.shift.saturating_add(self.furthest.1.saturating_sub(time));
             self.furthest = (place, time);
@@ -64,10 +71,27 @@ impl<'a, W: Write> McapFile<'a, W> {
         let metadata = texts([("format", "1"), ("team", &team.name), ("node", &team.nodes[me.index()])]);
         writer.write_metadata(&Metadata { name: "rille".into(), metadata })?;
         let schema = writer.add_schema("rille.Record", "jsonschema", SCHEMA.as_bytes())?;
-        Ok(Self { writer, team, schema, channels: BTreeMap::new(), time: 0 })
+        Ok(Self { writer, team, schema, channels: BTreeMap::new(), time: None, leading_gaps: Vec::new() })
     }
 
     pub fn add(&mut self, step: &Archived) -> McapResult<()> {
+        self.time =
+            step.saved().map(|(saved_ms, _)| saved_ms.saturating_mul(NANOSECONDS_IN_MS)).or(self.time);
+        let Some(time) = self.time else {
+            self.leading_gaps.push(step.id());
+            return Ok(());
+        };
+        self.write_leading_gaps(time)?;
+        self.write(step, time)
+    }
+
+    fn write_leading_gaps(&mut self, time: u64) -> McapResult<()> {
+        std::mem::take(&mut self.leading_gaps)
+            .into_iter()
+            .try_for_each(|place| self.write(&Archived::Gap(place), time))
+    }
+
+    fn write(&mut self, step: &Archived, time: u64) -> McapResult<()> {
         let RecordId { kind, origin, .. } = step.id();
         let channel = match self.channels.entry((kind, origin)) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -79,15 +103,16 @@ impl<'a, W: Write> McapFile<'a, W> {
                 entry.insert(Channel { id, ..Channel::default() })
             }
         };
-        if let Some((saved_ms, place)) = step.saved() {
-            self.time = saved_ms.saturating_mul(NANOSECONDS_IN_MS);
-            channel.follow_clock(self.time, place);
+        if let Some((_, place)) = step.saved() {
+            channel.follow_clock(time, place);
         }
-        let header = channel.next_header(self.time);
+        let header = channel.next_header(time);
         self.writer.write_to_known_channel(&header, super::as_json(self.team, step).to_string().as_bytes())
     }
 
     pub fn finish(mut self) -> McapResult<()> {
+        // Without any record, the export's own time is the only one.
+        self.write_leading_gaps(UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)?;
         self.writer.finish().map(drop)
     }
 }

@@ -1,13 +1,16 @@
 //! The file that an export goes to, which must not be one of a node's or a team's.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use rille_daemon::keep_signs_of_move;
 use rille_types::NodeDir;
+
+/// An export has the records of the log, and so its mode.
+const OWNER_ONLY: u32 = 0o600;
 
 /// `exported` is the directory that is to be read. Its log must not be open yet.
 pub fn prepare(path: &Path, exported: &NodeDir) -> io::Result<()> {
@@ -43,7 +46,12 @@ pub fn create(path: &Path, exported: &NodeDir, force: bool) -> Result<File> {
     let has_content =
         fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() > 0 || it.file_type().is_block_device());
     ensure!(force || !has_content, "it exists; choose another name, or replace it with --force");
-    Ok(File::create(path)?)
+    let file = File::options().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(path)?;
+    if file.metadata()?.is_file() {
+        // A file that is replaced keeps its mode. That of another owner, or on exFAT, cannot be changed.
+        let _ = file.set_permissions(Permissions::from_mode(OWNER_ONLY));
+    }
+    Ok(file)
 }
 
 /// Makes the file and its name durable. A pipe or a terminal needs nothing.
