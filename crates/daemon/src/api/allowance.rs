@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+/// Patience runs out in this many steps. A pause of the node, which is not the client's fault, uses up only one.
+const SLICES: u32 = 10;
+
 /// Bytes of an allowance, which go back when it is dropped.
 pub type Share = OwnedSemaphorePermit;
 
@@ -35,10 +38,13 @@ impl Allowance {
     pub async fn unless_stalled<T>(&self, step: impl Future<Output = T>) -> Option<T> {
         let mut step = pin!(step);
         loop {
-            match tokio::time::timeout(self.patience, &mut step).await {
-                Ok(outcome) => return Some(outcome),
-                Err(_) if self.queue.available_permits() == 0 => return None,
-                Err(_) => {}
+            for _ in 0..SLICES {
+                if let Ok(outcome) = tokio::time::timeout(self.patience / SLICES, &mut step).await {
+                    return Some(outcome);
+                }
+            }
+            if self.queue.available_permits() == 0 {
+                return None;
             }
         }
     }

@@ -15,7 +15,7 @@ use super::commands::Commands;
 use super::connections::Parcel;
 use super::inbox::Inbox;
 use super::order::{Order, Subject, heed_cancellation};
-use super::outbox::Outbox;
+use super::outbox::{Outbox, ReadQueue};
 use super::streams::{Manner, Subscriber};
 use super::team_status::team_status;
 use super::turns::Turns;
@@ -126,7 +126,7 @@ impl Calls {
         }
     }
 
-    async fn read(&self, read: &Read) -> Reply<proto::Values> {
+    async fn read(&self, queue: &ReadQueue, read: &Read) -> Reply<proto::Values> {
         let (mut deferred, suspended) = (Deferred::default(), self.shared.clock.suspended());
         let mut fetch = |shared: &Shared| {
             let values = shared.give_input(|boot, now| boot.node.read_deferring(now, read, &mut deferred));
@@ -136,7 +136,7 @@ impl Calls {
         };
         let (share, values) = match self.team().types[read.kind.index()].limits {
             Some(_) => (None, fetch(&self.shared).0),
-            None => (Some(self.outbox.reserve().await), self.turns.take(fetch).await),
+            None => (Some(self.outbox.reserve_in_turn(queue).await), self.turns.take(fetch).await),
         };
         let values =
             packing::inflate(values?.map_err(replies::refusal)?, deferred, Deferred::fill_values).await?;
@@ -273,13 +273,13 @@ impl node_server::Node for Calls {
     async fn get(&self, request: Request<proto::GetRequest>) -> Reply<proto::Values> {
         strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
         strangers::defer_types(&self.shared, [&request.get_ref().kind])?;
-        self.read(&requests::get(self.team(), request.into_inner())?).await
+        self.read(&ReadQueue::of(&request), &requests::get(self.team(), request.into_inner())?).await
     }
 
     async fn scan(&self, request: Request<proto::ScanRequest>) -> Reply<proto::Values> {
         strangers::defer(&self.shared, request.get_ref().floors.iter().map(|floor| &floor.origin))?;
         strangers::defer_types(&self.shared, [&request.get_ref().kind])?;
-        self.read(&requests::scan(self.team(), request.into_inner())?).await
+        self.read(&ReadQueue::of(&request), &requests::scan(self.team(), request.into_inner())?).await
     }
 
     async fn want(&self, request: Request<proto::WantRequest>) -> Reply<Self::WantStream> {
@@ -484,8 +484,8 @@ impl node_server::Node for Calls {
         Ok(proto::TeamRevision { number, is_chosen: is_in_place || !check_only, changes, warnings }.into())
     }
 
-    async fn list_claims(&self, _: Request<Empty>) -> Reply<proto::Tasks> {
-        let share = self.outbox.reserve().await;
+    async fn list_claims(&self, request: Request<Empty>) -> Reply<proto::Tasks> {
+        let share = self.outbox.reserve_in_turn(&ReadQueue::of(&request)).await;
         let tasks = self.shared.with_boot(|boot, _| boot.node.tasks())?;
         Ok(self.outbox.reply(replies::tasks(&self.shared, tasks), Some(share)))
     }

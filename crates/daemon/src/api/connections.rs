@@ -119,7 +119,7 @@ impl Server {
     async fn serve(self: Arc<Self>, socket: Socket, is_admitted: bool) {
         let Some(Ok(first)) = self.stopping.run_until_cancelled(socket.peek()).await else { return };
         let gate = Gate((!is_admitted).then(|| self.shared.connections.complaint()));
-        let (calls, limits) = (self.calls.clone(), self.limits.clone());
+        let (calls, limits) = (self.calls.clone(), self.limits.for_connection());
         if matches!(first, kind::CALL | kind::ANNOUNCE) {
             plain::serve(calls, socket, limits, gate, &self.stopping).await;
         } else {

@@ -26,7 +26,7 @@ use tonic::codegen::Service;
 use super::calls::Calls;
 use super::connections::{Gate, Parcel};
 use super::inbox::{self, Inbox, Limits};
-use super::outbox::{CHUNK_BYTES, Producer, Way};
+use super::outbox::{CHUNK_BYTES, Producer, ReadQueue, Way};
 
 /// The most that HTTP/2 allows, so that calls which wait for their turn never stall another on their connection.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -47,8 +47,10 @@ pub async fn serve(
     // It tells a call's leftover work of the connection's end.
     let closed = CancellationToken::new();
     let _closing = closed.clone().drop_guard();
+    let reads = ReadQueue::default();
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(closed.clone());
+        request.extensions_mut().insert(reads.clone());
         let response = call(service.clone(), request, limits.clone(), gate.clone());
         async move {
             Ok::<_, Infallible>(super::long_errors::shorten(response.await.unwrap_or_else(Status::into_http)))

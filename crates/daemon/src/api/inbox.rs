@@ -30,34 +30,54 @@ const QUEUED_BYTES: usize = 512 * PROMPT_BYTES;
 /// Up to this size a message takes no more than its call does anyway, and is not counted.
 const SLIGHT_BYTES: usize = 4 << 10;
 
-/// What all calls share.
+/// What all calls share, and what keeps those of one connection from taking all of it.
 #[derive(Clone)]
 pub struct Limits {
     large: Allowance,
     queued: Arc<Semaphore>,
+    /// For a connection's large messages until they have arrived. It is half of `large`, so a frozen client leaves the rest.
+    arriving: Allowance,
+    /// One place for a connection's call, for when others have taken all of `queued`.
+    spare: Arc<Semaphore>,
 }
 
 impl Limits {
     pub fn new() -> Self {
-        Self { large: Allowance::new(LARGE_BYTES, PATIENCE), queued: Arc::new(Semaphore::new(QUEUED_BYTES)) }
+        Self::sharing(Allowance::new(LARGE_BYTES, PATIENCE), Arc::new(Semaphore::new(QUEUED_BYTES)))
     }
 
-    async fn admit(&self, length: usize) -> Result<Admission> {
+    pub fn for_connection(&self) -> Self {
+        Self::sharing(self.large.clone(), self.queued.clone())
+    }
+
+    fn sharing(large: Allowance, queued: Arc<Semaphore>) -> Self {
+        let (arriving, spare) = (Allowance::new(MAX_MESSAGE_BYTES, PATIENCE), Arc::new(Semaphore::new(1)));
+        Self { large, queued, arriving, spare }
+    }
+
+    /// Waits for the next bytes of a large message, unless its client stalls while another call waits for either of its shares.
+    async fn unless_stalled<T>(&self, step: impl Future<Output = T>) -> Option<T> {
+        self.large.unless_stalled(self.arriving.unless_stalled(step)).await.flatten()
+    }
+
+    /// Also returns the share that a large message keeps until it has arrived.
+    async fn admit(&self, length: usize) -> Result<(Admission, Option<Share>)> {
         if length > MAX_MESSAGE_BYTES {
             return Err(Status::out_of_range(format!(
                 "the request has {length} bytes; a record may have 16 MiB, and a batch 17 MiB"
             )));
         } else if length <= SLIGHT_BYTES {
-            return Ok(Admission::default());
+            return Ok(Default::default());
         }
-        let queued =
-            self.queued.clone().try_acquire_many_owned(length.min(PROMPT_BYTES) as u32).map_err(|_| {
-                Status::resource_exhausted(
-                    "too many large calls wait for the node; make fewer of them at once",
-                )
-            })?;
-        let large = if length > PROMPT_BYTES { Some(self.large.take(length).await) } else { None };
-        Ok(Admission { _queued: Some(queued), large })
+        let queued = self.queued.clone().try_acquire_many_owned(length.min(PROMPT_BYTES) as u32);
+        let queued = queued.or_else(|_| self.spare.clone().try_acquire_owned()).map_err(|_| {
+            Status::resource_exhausted("too many large calls wait for the node; make fewer of them at once")
+        })?;
+        let (arriving, large) = match length > PROMPT_BYTES {
+            true => (Some(self.arriving.take(length).await), Some(self.large.take(length).await)),
+            false => (None, None),
+        };
+        Ok((Admission { _queued: Some(queued), large }, arriving))
     }
 }
 
@@ -187,14 +207,15 @@ impl Inbox {
         length: usize,
         proceed: impl FnOnce(),
     ) -> Result<(Bytes, Admission)> {
-        let admission = self.limits.admit(length).await.map_err(|refusal| self.refuse(length, refusal))?;
+        let (admission, _arriving) =
+            self.limits.admit(length).await.map_err(|refusal| self.refuse(length, refusal))?;
         proceed();
         let (start, end, mut message) = (prefix.len(), prefix.len() + length, prefix);
         message.reserve(length);
         while message.len() < end {
             let step = self.feed.read_towards(end, &mut message);
             let read = match admission.large {
-                Some(_) => self.limits.large.unless_stalled(step).await,
+                Some(_) => self.limits.unless_stalled(step).await,
                 None => Some(step.await),
             };
             let Some(read) = read else {

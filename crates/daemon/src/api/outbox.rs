@@ -12,8 +12,8 @@ use bytes::{BufMut, Bytes};
 use prost::Message;
 use rille_client::MAX_MESSAGE_BYTES;
 use rille_client::plain::{self, FrameSink, kind};
-use tokio::sync::mpsc;
-use tonic::{Response, Result, Status};
+use tokio::sync::{Mutex, mpsc};
+use tonic::{Request, Response, Result, Status};
 
 use super::allowance::{Allowance, Share};
 use super::connections::Parcel;
@@ -30,6 +30,24 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// What the calls of one kind share.
 #[derive(Clone)]
 pub struct Outbox(Allowance);
+
+/// A connection's reads, which ask for their shares one at a time. Those of other connections thus come between them.
+#[derive(Clone, Default)]
+pub struct ReadQueue {
+    first: Arc<Mutex<()>>,
+    /// That of a plain connection.
+    sink: Option<Arc<FrameSink>>,
+}
+
+impl ReadQueue {
+    pub fn plain(sink: Arc<FrameSink>) -> Self {
+        Self { first: Arc::default(), sink: Some(sink) }
+    }
+
+    pub fn of<T>(request: &Request<T>) -> Self {
+        request.extensions().get::<Self>().expect("each transport passes it on").clone()
+    }
+}
 
 /// Where the messages of one call go.
 pub struct Outlet {
@@ -55,6 +73,15 @@ impl Outbox {
     /// Waits for a share that any reply fits in.
     pub async fn reserve(&self) -> Share {
         self.0.take(MAX_MESSAGE_BYTES).await
+    }
+
+    /// The same for a read. It first waits until the connection's earlier replies have left, since small ones keep no share.
+    pub async fn reserve_in_turn(&self, queue: &ReadQueue) -> Share {
+        let _first = queue.first.lock().await;
+        if let Some(sink) = &queue.sink {
+            let _ = sink.send(Vec::new()).await;
+        }
+        self.reserve().await
     }
 
     /// Answers a call with one message.

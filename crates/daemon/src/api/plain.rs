@@ -18,13 +18,14 @@ use super::calls::Calls;
 use super::connections::{Gate, Parcel};
 use super::inbox::{Admission, Inbox, Limits, decode};
 use super::long_errors;
-use super::outbox::{Producer, Way};
+use super::outbox::{Producer, ReadQueue, Way};
 
 /// What a connection's calls share.
 struct PlainConnection {
     calls: Arc<Calls>,
     socket: Socket,
     sink: Arc<FrameSink>,
+    reads: ReadQueue,
     open: Mutex<HashMap<u64, OpenCall>>,
     tasks: TaskTracker,
     /// It tells a call's leftover work of the connection's end.
@@ -53,10 +54,12 @@ pub async fn serve(
     gate: Gate,
     stopping: &CancellationToken,
 ) {
+    let sink = FrameSink::new(socket.share());
     let Hangup(connection) = &Hangup(Arc::new(PlainConnection {
         calls,
         socket: socket.share(),
-        sink: FrameSink::new(socket.share()),
+        reads: ReadQueue::plain(sink.clone()),
+        sink,
         open: Mutex::default(),
         tasks: TaskTracker::new(),
         closed: CancellationToken::new(),
@@ -167,6 +170,7 @@ impl PlainConnection {
     fn request<M: Message + Default>(&self, message: Bytes) -> Result<Request<M>> {
         let mut request = Request::new(decode(message)?);
         request.extensions_mut().insert(self.closed.clone());
+        request.extensions_mut().insert(self.reads.clone());
         Ok(request)
     }
 
