@@ -236,6 +236,30 @@ def test_running_and_recent_rows_come_first_and_the_rest_can_be_reached(
     assert view.page.evaluate("getSelection().toString()") == tasks[3]
 
 
+# The left edge of each word in an element.
+WORD_PLACES = r"""cell => {
+  const [texts, range, places] = [document.createTreeWalker(cell, NodeFilter.SHOW_TEXT), new Range(), []];
+  for (let text; (text = texts.nextNode());) for (const { index } of text.data.matchAll(/\p{L}+/gu)) {
+    range.setStart(text, index), range.setEnd(text, index + 1);
+    places.push(range.getBoundingClientRect().left);
+  }
+  return places;
+}"""
+
+
+def test_a_right_to_left_name_keeps_its_order_and_is_copied_as_it_is(
+    team: list[Node], stack: ExitStack, browser: Browser
+) -> None:
+    view = View(stack, browser, team[0].directory)
+    name = "\u05d0\u05ea\u05e8-7/\u05e6\u05e4\u05d5\u05df \u05de\u05d6\u05e8\u05d7"
+    view.client.claim(name, timeout=LONG)
+    cell = view.column("claims", "Task")
+    cell.select_text()
+    assert view.page.evaluate("getSelection().toString()") == name
+    first, second, third = cell.evaluate(WORD_PLACES)
+    assert first > second > third
+
+
 def test_the_page_says_when_it_is_old_and_why(alone: Node, stack: ExitStack, browser: Browser) -> None:
     view = View(stack, browser, alone.directory)
     expect(view.census).to_have_text("1 up, 2 out of reach")

@@ -1,17 +1,20 @@
 // Elements, numbers, tables and charts. Strings become text nodes, and never markup.
 
-// A mark after each run of right-to-left letters keeps the figures that follow it in their place.
-const RIGHT_TO_LEFT = /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]+(?: [\u0590-\u08ff]+)*/gu;
+// Right-to-left words, with what is between them up to the end of a name. Each such run is isolated, which keeps the
+// figures that follow it in their place. A mark would do that too, but would become part of a name that is copied.
+const LETTER = String.raw`[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
+const RIGHT_TO_LEFT = new RegExp(String.raw`(${LETTER}(?:[^\p{L}",:;%]{0,32}?${LETTER})*)`, "gu");
 
-function build(element, attributes, children) {
+function build(element, attributes, children, isolate) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat(2).map((it) => typeof it === "string" ? it.replace(RIGHT_TO_LEFT, "$&\u200e") : it));
+  const runs = (text) => text.split(RIGHT_TO_LEFT).map((part, at) => at % 2 ? Object.assign(isolate(), { textContent: part }) : part);
+  element.append(...children.flat(2).flatMap((it) => typeof it === "string" ? runs(it) : it));
   return element;
 }
 
-export const html = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children);
+export const html = (tag, attributes, ...children) => build(document.createElement(tag), attributes, children, () => html("bdi", {}));
 export const svg = (tag, attributes, ...children) =>
-  build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+  build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children, () => svg("tspan", {}));
 
 // Gives an element new content. Only what differs is touched, so a selection, a tooltip and the focus stay.
 export const show = (id, ...children) => patch(document.getElementById(id), html("div", {}, ...children));
