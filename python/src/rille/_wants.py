@@ -39,6 +39,7 @@ class AsyncWant(ResumingStream[Record | Deletion]):
         self._received: deque[Record | Deletion] = deque()
         # The version and origin that each key was last given with. A node that restarts sends them again.
         self._given: dict[str, tuple[int, str, type]] = {}
+        self._noted_since_pruning = 0
 
     def next_received(self) -> Record | Deletion | None:
         """The next value or deletion if it has already arrived."""
@@ -60,7 +61,7 @@ class AsyncWant(ResumingStream[Record | Deletion]):
             self._floors.note_deletion(kind, key := stored_key(change), origin, version)
             if self._given.get(key) == given:
                 return False
-            self._given = {it: rank for it, rank in self._given.items() if not change.removes(it, rank[0])}
+            self._prune()
         else:
             if self._floors.highest(kind, key) > version:
                 return False
@@ -68,8 +69,16 @@ class AsyncWant(ResumingStream[Record | Deletion]):
                 return False
             if isinstance(change, Deletion):
                 self._floors.note_deletion(kind, key, origin, version)
+        self._noted_since_pruning += 1
         self._given[key] = given
         return True
+
+    def _prune(self) -> None:
+        """Now and then forgets what the floors keep from being given again anyway."""
+        if self._noted_since_pruning * 2 >= len(self._given):
+            given, highest = self._given.items(), self._floors.highest
+            self._given = {key: rank for key, rank in given if highest(self._kind, key) <= rank[0]}
+            self._noted_since_pruning = 0
 
     def _request(self) -> Message:
         # A bounded share of the floors: `next_received` applies all of them.
