@@ -15,7 +15,7 @@ use crate::job::{Goal, Job};
 use crate::register::Register;
 #[cfg(test)]
 use crate::tests::Mistake;
-use crate::value::Value;
+use crate::value::{Owner, Value};
 use crate::{Claims, Closed, Outcome, Output, TaskView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,6 +111,20 @@ impl Claims {
             && !self.may_withdraw(task, &value);
         (is_proposed || self.withdrawals.cut_off.contains(task))
             && register.chosen_value().grant_of(me).is_none()
+    }
+
+    /// Whether the task is known to be free or another's, and no round may have given it to this node since. Only this node's
+    /// own claims could, and a boot that has recovered knows of all of those.
+    pub fn has_no_grant(&self, task: &str) -> bool {
+        let register = self.tasks.get(task);
+        let is_settled = register.chosen_ballot().is_some() && register.open_ballot().is_none();
+        let is_idle = self.calls.jobs.get(task).is_none_or(VecDeque::is_empty) && !self.endings.has(task);
+        let is_elsewhere = match register.chosen_value().owner {
+            Owner::Nobody => true,
+            Owner::Holder(holder) => holder != self.config.me,
+            Owner::Finisher(_) | Owner::Roster(_) => false,
+        };
+        self.recovered && self.is_open() && self.knows_own_grants() && is_settled && is_idle && is_elsewhere
     }
 
     /// Has a release or a completion answered with [`Outcome::Saved`] as soon as it is, if that is before a majority's answer.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rille_claims::{Request, TaskView};
+use rille_claims::{Outcome, Request, TaskView};
 use rille_types::Time;
 
 use crate::node::Node;
@@ -10,8 +10,15 @@ use crate::{CallId, Refusal};
 
 impl Node {
     /// A [claim](Self::claim) call that is answered as soon as it is saved, if it releases or completes a task that is [held](Self::held).
+    /// Nor does it need teammates if the node has heard of the grant's end.
     pub fn claim_until_saved(&mut self, now: Time, request: Request) -> Result<CallId, Refusal> {
         let (call, task) = (self.admit_claim(now, &request)?, request.task().cloned().unwrap_or_default());
+        if matches!(request, Request::Release(_) | Request::Complete(_))
+            && self.claims.machine.has_no_grant(&task)
+        {
+            self.answer_claim(now, call.0, Outcome::NotHolder);
+            return Ok(call);
+        }
         self.claims.machine.request(now, call.0, request);
         self.claims.machine.answer_when_saved(&task, call.0);
         self.step_claims(now);
