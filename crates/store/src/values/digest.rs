@@ -57,11 +57,6 @@ impl Digests {
             prefixes.set(key, origin, new);
         }
     }
-
-    /// Forgets a key that has no entry left.
-    pub(super) fn forget_key(&mut self, key: &str) {
-        ShortKey::hash_of(key).and_then(|hash| self.long_keys.remove(&hash));
-    }
 }
 
 impl ValueTable {
@@ -90,6 +85,16 @@ impl Store {
         match name {
             ShortKey::Whole(key) => Some(key),
             ShortKey::Hash(hash) => self.values.digests.long_keys.get(hash).map(|key| &**key),
+        }
+    }
+
+    /// Forgets a long key's hash once no type has an entry for it.
+    pub(super) fn forget_unused_key(&mut self, key: &str) {
+        let Some(hash) = ShortKey::hash_of(key) else { return };
+        let mut kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
+        if kinds.all(|kind| self.entries_of_key(kind, key).next().is_none()) {
+            drop(kinds);
+            self.values.digests.long_keys.remove(&hash);
         }
     }
 

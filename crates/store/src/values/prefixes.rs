@@ -168,9 +168,7 @@ impl Store {
             return;
         } else if let Some(deleter) = self.prefix_deleter(kind, (key, entry)) {
             self.set_current(kind, key, origin, None);
-            if self.entries_of_key(kind, plain_key(key)).next().is_none() {
-                self.values.digests.forget_key(plain_key(key));
-            }
+            self.forget_unused_key(plain_key(key));
             return self.give_way(key, entry, deleter, again);
         }
         self.review_prefix_conflict(kind, key);
