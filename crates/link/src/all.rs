@@ -20,6 +20,7 @@ use rille_wire::rate::Rate;
 use rille_wire::schema::Schema;
 use rille_wire::{Echo, Envelope, Preamble, SEAL_BYTES};
 
+use super::former_boots::FormerBoots;
 use super::interfaces::ReplayWindows;
 use super::{Arrival, GOOD_DELIVERY, Layout, Links};
 
@@ -40,6 +41,7 @@ pub struct AllLinks {
     /// The first radio that this node has.
     pub main: usize,
     replays: ReplayWindows,
+    former_boots: FormerBoots,
     /// Whether a teammate has been seen to get the frames of two interfaces on one.
     pub has_overlap: bool,
 }
@@ -50,7 +52,8 @@ impl AllLinks {
         let each: Vec<_> = schema.team.radios().map(new).collect();
         let main = each.iter().position(|links| !links.members.is_empty()).unwrap_or(0);
         let merged = schema.team.radios().nth(main).filter(|_| each.len() > 1).map(new);
-        let mut all = Self { each, merged, main, replays: ReplayWindows::default(), has_overlap: false };
+        let (replays, former_boots) = Default::default();
+        let mut all = Self { each, merged, main, replays, former_boots, has_overlap: false };
         (schema.team.everyone() - NodeSet::of(me)).iter().for_each(|node| all.merge(node));
         all
     }
@@ -129,14 +132,21 @@ impl AllLinks {
         self.has_overlap |=
             echo.is_some_and(|echo| echo.boot == links.boot && links.stamp_from(echo.stamp) != echo.stamp);
         let sessions = self.each.iter().flat_map(|links| &links.peer(from).session);
-        let last = sessions.map(|session| (session.echoed, session.boot)).max();
+        let last = sessions.clone().map(|session| (session.echoed, session.boot)).max();
         let is_known = last.is_some_and(|(_, boot)| boot == envelope.boot);
+        let newest = sessions.map(|session| (session.stamp, session.boot)).max();
+        if !is_known && self.former_boots.is_replayed(envelope) {
+            return Arrival::Replayed;
+        }
         // Only a boot that outlived the last one to be heard from can echo a later stamp.
         let echo = echo.filter(|echo| is_known || last.is_none_or(|(echoed, _)| echo.stamp > echoed));
         let airtime = self.each[radio].intervals.top_rate.packet_time(bytes);
         let mut arrival = self.each[radio].receive(now, arrived, envelope, preamble, echo, (bytes, airtime));
         if let Arrival::Fresh { first, .. } = &mut arrival {
             *first = !is_known;
+            if let Some((stamp, boot)) = newest.filter(|_| !is_known) {
+                self.former_boots.add(Envelope { sender: from, boot, stamp });
+            }
             if shares_key {
                 self.replays.note(envelope);
             }

@@ -43,6 +43,8 @@ pub struct Level {
     asked_at: Vec<Time>,
     /// This node has what each teammate had of a type at these times, or what supersedes it.
     level_at: BTreeMap<(TypeId, NodeId), Time>,
+    /// The same, but for values that reads do not give yet, since they wait for room in the table.
+    held_at: BTreeMap<(TypeId, NodeId), Time>,
     /// For each node, its open question.
     questions: Vec<Option<LevelQuestion>>,
     /// Whether to ask on behalf of time-sensitive types.
@@ -118,6 +120,7 @@ impl Level {
             first_asked_at: None,
             asked_at: vec![Time::ZERO; size],
             level_at: BTreeMap::new(),
+            held_at: BTreeMap::new(),
             questions: (0..size).map(|_| None).collect(),
             seeks_urgent: false,
         }
@@ -183,7 +186,7 @@ impl Level {
             (self.open, self.behind, self.round) =
                 (latest_types(store), latest_types(store), self.round % u8::MAX + 1);
             self.answers.fill(Answers::default());
-            (self.first_asked_at, self.level_at) = (None, BTreeMap::new());
+            (self.first_asked_at, self.level_at, self.held_at) = Default::default();
             store.set_behind(true);
         }
     }
@@ -327,12 +330,24 @@ impl Level {
             self.open.retain(|open| *open != kind);
         }
         if let Some(at) = self.first_asked_at {
-            (matched & store.teammates()).iter().for_each(|node| self.note_level(kind, node, at));
+            self.held_at.extend((matched & store.teammates()).iter().map(|node| ((kind, node), at)));
+            self.note_entered(store);
+        }
+    }
+
+    /// This node is level with those whose values it holds, once reads give all of them.
+    fn note_entered(&mut self, store: &Store) {
+        let is_entered = |kind| store.unentered(kind).next().is_none() && !store.is_entering(kind);
+        for ((kind, node), at) in
+            Vec::from_iter(self.held_at.extract_if(.., |(kind, _), _| is_entered(*kind)))
+        {
+            self.note_level(kind, node, at);
         }
     }
 
     /// Ends catching up in each type that is level.
     pub(super) fn conclude(&mut self, cx: &mut Context) {
+        self.note_entered(cx.store);
         if self.behind.extract_if(.., |kind| !self.open.contains(kind)).count() > 0 {
             let mut regained = latest_types(cx.store);
             regained.retain(|kind| !self.behind.contains(kind));

@@ -98,7 +98,14 @@ impl Node {
 
     /// In words, what takes the disk's room and what would free it.
     pub(super) fn why_full(&self) -> String {
-        let causes = self.why_unpruned().into_iter().chain([self.store.why_full(self.in_range())]);
+        let readers = match () {
+            () if cursors::has_named(&self.store) => "delete named cursors that nobody reads",
+            () if self.absent_readers.is_none() && !self.subscriptions.is_empty() => {
+                "they are freed as subscribers read them"
+            }
+            () => "they are kept for a short while, for subscribers that may come back",
+        };
+        let causes = self.why_unpruned().into_iter().chain([self.store.why_full(self.in_range(), readers)]);
         causes.collect::<Vec<_>>().join(" ")
     }
 
@@ -183,7 +190,9 @@ impl Node {
                 "The disk of {name:?} is full, so what it is owed waits here. See `rille status` there."
             ));
         }
-        (link == Link::OneWay && now - self.links.born > SILENCE).then(|| {
+        // Every meeting begins one way.
+        let has_lasted = || now - self.links.born > SILENCE && self.links.steady(now).1.contains(node);
+        (link == Link::OneWay && has_lasted()).then(|| {
             format!("This node hears {name:?}, which does not hear it. Check for blocked broadcast or a firewall on the way there.")
         })
     }

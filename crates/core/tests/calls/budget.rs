@@ -323,3 +323,16 @@ fn a_local_value_that_pruning_has_passed_over_is_freed_once_it_is_superseded() {
     team.prune(0);
     assert_eq!(team.history(0, NONE), [Some("a".into()), None, Some("c".into()), Some("new".into())]);
 }
+
+#[test]
+fn a_refusal_blames_cursors_only_if_there_are_any() {
+    let mut team = Script::new(2, BUDGET);
+    team.subscribe(0, ALL, Start::Beginning);
+    team.run(3);
+    team.stop_and_start(0);
+    team.write_all(0, ALL, &[("", &[1; 50_000][..]); 20]).unwrap();
+    team.run(3);
+    team.fill(0);
+    let why = team.write_all(0, ALL, &[("", &[1; 50_000])]).unwrap_err().to_string();
+    assert!(why.contains("subscribers that may come back") && !why.contains("cursors"), "{why}");
+}

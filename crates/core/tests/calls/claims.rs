@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rille_claims::{Change, Newcomer, Outcome, Request, TaskState};
+use rille_claims::{Change, Newcomer, Outcome, Request, Revocation, TaskState};
 use rille_core::{Node, Notice};
 use rille_log::SimDisk;
 use rille_types::NodeId;
@@ -327,6 +327,43 @@ fn a_completion_is_called_saved_only_once_a_power_cut_cannot_take_it() {
     team.group(&[0, 1, 2]);
     team.run(5);
     assert_eq!(team.nodes[1].tasks()[0].state, TaskState::Completed(NodeId(0)));
+}
+
+#[test]
+fn a_node_that_has_heard_of_a_revocation_refuses_an_ending_alone() {
+    for (request, is_taken) in [(Request::Complete as fn(_) -> _, false), (Request::Release, true)] {
+        let (mut team, task) = (Script::new(3, None), || String::from("site-7"));
+        team.run(3);
+        answer(&mut team, 0, Request::Claim(task()));
+        answer(&mut team, 1, Request::Revoke(task(), Revocation { fence: Some(1), reopen: false }));
+        if is_taken {
+            answer(&mut team, 1, Request::Claim(task()));
+        }
+        team.group(&[1, 2]);
+        team.run(20);
+        let answered = |team: &mut Script, task: String| {
+            let call = team.nodes[0].claim_until_saved(team.now, request(task)).unwrap();
+            team.run(1);
+            team.notices[0].contains(&Notice::Claim(call, Outcome::NotHolder))
+        };
+        assert!(answered(&mut team, task()));
+        assert!(!answered(&mut team, "unheard of".into()));
+        // A disk that has been put back would not know of a later grant.
+        team.restart(0);
+        assert!(!answered(&mut team, task()));
+    }
+}
+
+#[test]
+fn claims_that_are_given_up_do_not_hide_a_lost_majority() {
+    let mut team = Script::new(3, None);
+    team.run(3);
+    team.group(&[1, 2]);
+    for number in 0..8 {
+        let request = Request::ClaimWithin(format!("site-{number}"), std::time::Duration::from_secs(3));
+        assert_eq!(answer(&mut team, 0, request), Some(Outcome::GivenUp));
+    }
+    assert!(problems(&team, 0).contains("Claims cannot be granted"));
 }
 
 #[test]

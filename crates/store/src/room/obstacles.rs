@@ -102,7 +102,8 @@ impl Store {
     }
 
     /// In words, what takes the room and what would free it. This node or a neighbour hears the `reachable` teammates.
-    pub fn why_full(&self, reachable: NodeSet) -> String {
+    /// `readers` says who keeps the unread bytes.
+    pub fn why_full(&self, reachable: NodeSet, readers: &str) -> String {
         let (owed, team, unread) = (&self.room.obstacles.owed, &self.schema.team, self.unread_bytes());
         // Those that are owed far less than another hold nothing up.
         let most = owed.values().copied().max().unwrap_or(0);
@@ -118,7 +119,7 @@ impl Store {
             }),
             debt(creditors & reachable).map(|debt| format!("{debt}, in range, and are freed as they arrive there.")),
             (unread > 0)
-                .then(|| format!("{unread} bytes are unread: delete named cursors that nobody reads.")),
+                .then(|| format!("{unread} bytes are unread: {readers}.")),
             (self.log.withheld() > 0).then(|| {
                 format!(
                     "The file system has not freed {} bytes that this node has removed, so it keeps its other history: \

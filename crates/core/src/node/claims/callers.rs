@@ -79,7 +79,10 @@ impl Node {
         }
         self.claims.open.remove(&call);
         self.claims.withheld.remove(&call);
-        self.claims.watch.note_answer();
+        // A node gives a claim up by itself, so that says nothing of its teammates.
+        if outcome != Outcome::GivenUp {
+            self.claims.watch.note_answer();
+        }
         let is_grant = matches!(outcome, Outcome::Granted { .. } | Outcome::Picked { .. });
         match is_grant && self.claims.handing_over == Some(call) {
             true => self.notices.push_back(Notice::Claim(CallId(call), outcome)),

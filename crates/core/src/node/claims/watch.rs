@@ -129,8 +129,9 @@ impl Node {
     fn explain_stall(&self, now: Time, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
         let (machine, names) = (&self.claims.machine, |nodes| self.schema.names(nodes));
         let (voters, majority) = (machine.roster().voters().len(), machine.roster().majority());
-        let absent = self.links.out_of_reach(now, missing - self.in_range());
-        let near = missing - absent;
+        let near = missing & self.in_range();
+        // A way to a node that has gone outlasts it, so only the lack of one is certain.
+        let absent = self.links.out_of_reach(now, missing - near);
         let recovering = near & machine.recovering();
         // A minority can retire nobody, and its request would stand when it meets the others again.
         let advice = match voters - absent.len() >= majority {
@@ -148,6 +149,7 @@ impl Node {
         let details = [
             (recovering, "Started, and unable to vote until more teammates have answered", ""),
             (near - recovering, "In reach, and yet to answer", ""),
+            (missing - near - absent, "Yet to answer, and not heard here or by a neighbour", ""),
             (absent, "Out of range", advice),
         ];
         let details = details.into_iter().filter(|(nodes, ..)| !nodes.is_empty());

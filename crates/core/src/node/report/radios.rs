@@ -29,24 +29,27 @@ impl Node {
         self.schema.team.radios().flat_map(|radio| {
             let links = &self.links[radio.index];
             let settings = links.members.iter().map(|node| self.settings_problem(links, node));
-            settings.chain(self.speed_problems(links)).flatten().map(move |problem| match radio.index {
-                0 => problem,
-                _ if radio.interface.place > 0 => {
-                    format!("Interface {}: {problem}", radio.interface.place + 1)
-                }
-                _ => format!("Radio {:?}: {problem}", radio.name),
-            })
+            settings.chain(self.speed_problems(links, radio.is_auto)).flatten().map(
+                move |problem| match radio.index {
+                    0 => problem,
+                    _ if radio.interface.place > 0 => {
+                        format!("Interface {}: {problem}", radio.interface.place + 1)
+                    }
+                    _ => format!("Radio {:?}: {problem}", radio.name),
+                },
+            )
         })
     }
 
-    fn speed_problems(&self, links: &Links) -> [Option<String>; 2] {
+    /// A rate that `is_auto` follows the channel, so nobody has declared too much.
+    fn speed_problems(&self, links: &Links, is_auto: bool) -> [Option<String>; 2] {
         let medium = &self.radios[links.radio].scheduler.medium;
         let (capacity, delay) = (medium.capacity(), medium.flight_time());
         let timed = self.schema.ids().filter(|kind| self.schema.has_deadline(*kind));
         let dependent =
             timed.fold(NodeSet::EMPTY, |nodes, kind| nodes | links.takers(kind)) & links.neighbours;
         [
-            (capacity < SLOW_CAPACITY && !links.neighbours.is_empty()).then(|| {
+            (!is_auto && capacity < SLOW_CAPACITY && !links.neighbours.is_empty()).then(|| {
                 format!(
                     "The channel carries about {:.0} kbit/s, and `rate_bps` says {} kbit/s. Records may be late. Look \
                      for interference or other traffic, or lower `rate_bps` on every node.",
