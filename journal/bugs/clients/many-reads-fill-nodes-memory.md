@@ -1,4 +1,4 @@
-# Many reads at once fill the node's memory (open)
+# Many reads at once fill the node's memory
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause,** from reading. `Outbox::reply` does not count a reply of up to 256 KiB, and `PlainConnection::read` goes on taking calls while replies are unread.
 
-**Test.** `tests/bugs/open/many-reads-fill-nodes-memory.py`.
+**Fix.** A read of a bulk type waits until its plain connection's earlier replies have left. The script's node went from 27 to 49 MB.
+
+**Open.** Over gRPC, the library keeps such replies for each stream.
+
+**Test.** `tests/bugs/fixed/many-reads-fill-nodes-memory.py`.

@@ -1,4 +1,4 @@
-# A paused node refuses a healthy client's write (open)
+# A paused node refuses a healthy client's write
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `Allowance::unless_stalled` counts the node's own pause against the client.
 
-**Test.** `tests/bugs/open/paused-node-refuses-writes-of-healthy-client.py`.
+**Fix.** Patience runs out in ten steps, and a pause of any length uses up one.
+
+**Test.** `tests/bugs/fixed/paused-node-refuses-writes-of-healthy-client.py`.

@@ -1,4 +1,4 @@
-# A Python want hangs on many deleted prefixes (open)
+# A Python want hangs on many deleted prefixes
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `AsyncWant.next_received` in `python/src/rille/_wants.py` copies all of `_given` at each deleted prefix. The Rust client takes a range.
 
-**Test.** `tests/bugs/open/python-want-hangs-on-deleted-prefixes.py`.
+**Fix.** The want prunes by its floors, and only once half as many changes have come as it has entries. The script's program worked for 0.2 s.
+
+**Test.** `tests/bugs/fixed/python-want-hangs-on-deleted-prefixes.py`.

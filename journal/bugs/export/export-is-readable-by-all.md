@@ -1,4 +1,4 @@
-# Other users can read an export, or a log that was put back from exFAT (open)
+# Other users can read an export, or a log that was put back from exFAT (partly open)
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause,** from reading. The export's file takes its mode from the umask. `create_dir` in `crates/daemon/src/directory.rs` leaves a directory that exists as it is.
 
-**Test.** `tests/bugs/open/export-is-readable-by-all.py`.
+**Fix.** The export has the mode 0600, also where it replaces a file.
+
+**Open.** The log keeps its mode (`--log`). A `chmod` changes the directory's change time, which is a sign of a restore, so it would have to pass through the witness. That was not tried.
+
+**Test.** `tests/bugs/fixed/export-is-readable-by-all.py`.

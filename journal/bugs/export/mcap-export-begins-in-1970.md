@@ -1,4 +1,4 @@
-# An MCAP export begins in 1970 (open)
+# An MCAP export begins in 1970
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `add` in `src/commands/export/mcap_file.rs` gives a gap the time of the record before it, or else 0.
 
-**Test.** `tests/bugs/open/mcap-export-begins-in-1970.py`.
+**Fix.** Gaps ahead of the first record wait for its time. An export of gaps alone has its own time.
+
+**Test.** `tests/bugs/fixed/mcap-export-begins-in-1970.py`.

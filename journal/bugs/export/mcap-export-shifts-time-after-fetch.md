@@ -1,4 +1,4 @@
-# An MCAP export moved a stream's times on after a fetch (open)
+# An MCAP export moved a stream's times on after a fetch
 
 **Found by** a model tester, on 0.8.0, from an earlier one's lead.
 
@@ -6,5 +6,10 @@
 
 **Cause.** `Channel::follow_clock` in `src/commands/export/mcap_file.rs` takes an earlier time at a later place in the log for a step back of the clock. Compaction moves a record that came early to the tail, and keeps its time.
 The stream's `shift` then grows by as much as that record was early, for all the rest of the stream.
+
+**Fix.** A stream's shift ends at the first record whose own time is past the last log time.
+
+**Cost.** After a true step back, a pause that is longer than the step looks shorter by the step. A stream that never pauses for as long as the record was early keeps its shift.
+The log does not say which records compaction has moved. A mark on those would not do: two moved records still look like a step.
 
 **Test.** `mcap-export-shifts-time-after-fetch`.

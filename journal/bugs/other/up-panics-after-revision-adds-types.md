@@ -1,4 +1,4 @@
-# `rille up` panics after a revision has added types (open)
+# `rille up` panics after a revision has added types
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `count` in `crates/run/src/member.rs` gives the checker the node's types, and the checker knows only the scenario's.
 
-**Test.** `tests/bugs/open/up-panics-after-revision-adds-types.py`.
+**Fix.** The meter goes by the types' names, and the checker gets only those of the scenario. A revision that reorders or removes types no longer mixes up their counts either.
+
+**Test.** `tests/bugs/fixed/up-panics-after-revision-adds-types.py`.

@@ -1,4 +1,4 @@
-# Replayed frames keep a dead node heard (open)
+# Replayed frames keep a dead node heard
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause,** from reading. `Links::receive` in `crates/link/src/lib.rs` sets `newest` and `arrived_at` before a boot is proved, and `is_arriving` believes them.
 
-**Test.** `tests/bugs/open/replayed-frames-keep-dead-node-heard.py`.
+**Fix.** A node remembers the newest stamp of each of a teammate's last 32 former boots, and counts a frame that is no newer as replayed. A copy that still runs has newer stamps, and is heard as before.
+
+**Open.** A recording of a boot that the listener has had no session with since its own start still looks like a node that is heard one way.
+
+**Test.** `tests/bugs/fixed/replayed-frames-keep-dead-node-heard.py`.

@@ -1,4 +1,4 @@
-# A refusal blames cursors that do not exist (open)
+# A refusal blames cursors that do not exist
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. History stays for 10 s, for subscribers that may come back. `why_full` in `crates/store/src/room/obstacles.rs` has one text for all that is unread.
 
-**Test.** `tests/bugs/open/disk-full-blames-cursors-that-do-not-exist.py`.
+**Fix.** The refusal names what the node has: named cursors, the wait for subscribers after a start, or else subscribers. `a_refusal_blames_cursors_only_if_there_are_any` shows it on any host, while the script needs a fast one to be refused.
+
+**Test.** `tests/bugs/fixed/disk-full-blames-cursors-that-do-not-exist.py`.

@@ -1,4 +1,4 @@
-# Five of eight voters grant nothing, and status is silent (open)
+# Five of eight voters grant nothing, and status is silent
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. The need for six is by design. In `crates/core/src/node/claims/watch.rs`, a stall must last `LONG_WAIT`, and it ends when a claim is given up.
 
-**Test.** `tests/bugs/open/five-voters-grant-nothing-and-status-is-silent.py`.
+**Fix.** A claim that is given up is no answer from teammates, and no longer ends the stall. `claims_that_are_given_up_do_not_hide_a_lost_majority` shows that too. The sixth voter is still needed.
+
+**Test.** `tests/bugs/fixed/five-voters-grant-nothing-and-status-is-silent.py`.

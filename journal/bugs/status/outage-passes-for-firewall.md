@@ -1,4 +1,4 @@
-# The end of an outage passes for a firewall (open)
+# The end of an outage passes for a firewall
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause,** from reading. `crates/core/src/node/report.rs` spares a one-way link only just after the node's start.
 
-**Test.** `tests/bugs/open/outage-passes-for-firewall.py`.
+**Fix.** The problem goes by `AllLinks::steady`, as the team's page does, which waits until a meeting is over.
+
+**Cost.** A link that does work one way only is named 3 to 5 s later.
+
+**Test.** `tests/bugs/fixed/outage-passes-for-firewall.py`.

@@ -1,4 +1,4 @@
-# The team's page changes right-to-left names (open)
+# The team's page changes right-to-left names
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `build` in the page's `parts.js` adds the mark after each run of such letters.
 
-**Test.** None.
+**Fix.** Each run of such words, with the digits and signs between them, is an isolated element, and the text is unchanged.
+
+**Test.** `test_a_right_to_left_name_keeps_its_order_and_is_copied_as_it_is` in `python/tests/test_view.py`.

@@ -1,4 +1,4 @@
-# Status calls dead rovers in reach (open)
+# Status calls dead rovers in reach
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `explain_stall` in `crates/core/src/node/claims/watch.rs` calls each node near that is not yet known to be out of reach.
 
-**Test.** `tests/bugs/open/status-calls-dead-rovers-in-reach.py`.
+**Fix.** Only nodes that this one or a neighbour hears are called in reach, or started. Others to which a way is still known are "not heard here or by a neighbour".
+
+**Test.** `tests/bugs/fixed/status-calls-dead-rovers-in-reach.py`.

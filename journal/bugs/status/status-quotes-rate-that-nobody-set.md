@@ -1,4 +1,4 @@
-# Status quotes a rate that nobody has set (open)
+# Status quotes a rate that nobody has set
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `speed_problems` in `crates/core/src/node/report/radios.rs` has one text for declared and measured rates.
 
-**Test.** `tests/bugs/open/status-quotes-rate-that-nobody-set.py`.
+**Fix.** The problem is about a declared rate, so a radio with `"auto"` does not have it.
+
+**Test.** `tests/bugs/fixed/status-quotes-rate-that-nobody-set.py`.

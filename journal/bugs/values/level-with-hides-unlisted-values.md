@@ -1,4 +1,4 @@
-# A read is level with a teammate, and lacks its value (open)
+# A read is level with a teammate, and lacks its value
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `unmatched` and `note_matched` in `crates/bulk/src/values/level.rs` take acknowledged bytes for matched values. Only `is_in_step` looks at `unentered`.
 
-**Test.** `tests/bugs/open/level-with-hides-unlisted-values.py`.
+**Fix.** An answer counts for `level_with` only once no value of the type waits to be entered. It keeps the time of its question.
+
+**Test.** `tests/bugs/fixed/level-with-hides-unlisted-values.py`.

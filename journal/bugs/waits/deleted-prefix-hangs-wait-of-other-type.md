@@ -1,4 +1,4 @@
-# A deleted prefix hangs a wait of another type (open)
+# A deleted prefix hangs a wait of another type
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `long_keys` in `crates/store/src/values/digest.rs` is one map for all types. `sweep_entry` calls `forget_key` when one type has no entry left, so `has_version` says no to every probe.
 
-**Test.** `tests/bugs/open/deleted-prefix-hangs-wait-of-other-type.py`.
+**Fix.** A long key's hash is forgotten only when no type has an entry for it.
+
+**Test.** `tests/bugs/fixed/deleted-prefix-hangs-wait-of-other-type.py`.

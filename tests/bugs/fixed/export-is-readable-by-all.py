@@ -4,7 +4,7 @@ With the usual umask, `rille export -o` makes a file that all can read. Model-wr
 --log: `log/` is put back with the mode 0755, as from a stick with exFAT, and the node leaves it so.
 --control: the umask is 077, and the log keeps its mode.
 """
-# Variants: --log
+# Open variants: --log
 
 import os
 import subprocess
