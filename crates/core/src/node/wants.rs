@@ -52,6 +52,29 @@ struct WantStream {
     unreadable: BTreeSet<String>,
     /// For each key, the highest version and origin that its client has seen, and whether this stream has given that.
     seen: BTreeMap<String, (WantRank, bool)>,
+    /// The deleted prefixes whose keys have yet to be taken out of that, each with its version and the key to go on from.
+    deleted: VecDeque<(String, Version, String)>,
+}
+
+impl WantStream {
+    /// Forgets some keys that deletions in the table keep from being given again. It looks at more than one answer can add.
+    fn forget_deleted(&mut self) {
+        let mut left = 2 * PAGE_KEYS;
+        while left > 0
+            && let Some((prefix, version, from)) = self.deleted.pop_front()
+        {
+            let mut under = self.seen.range(from..).take_while(|(key, _)| key.starts_with(&prefix));
+            let page =
+                Vec::from_iter(under.by_ref().take(left).map(|(key, ((seen, _), _))| (key.clone(), *seen)));
+            if let Some((next, _)) = under.next() {
+                self.deleted.push_front((prefix.clone(), version, next.clone()));
+            }
+            left -= page.len().max(1);
+            for (key, _) in page.into_iter().filter(|(_, seen)| *seen < version && version.reaches(*seen)) {
+                self.seen.remove(&key);
+            }
+        }
+    }
 }
 
 /// A version and its origin. A deletion has none, since it hides no value of its own version.
@@ -120,8 +143,10 @@ impl Node {
             seen.entry(floor.key).and_modify(|seen| *seen = rank.max(*seen)).or_insert(rank);
         }
         let (id, wanted) = (SubscriptionId(self.next_call().0), Wanted { kind: name, keys, prefixes });
-        let (unread, (changed, unreadable)) = (wanted.reads().collect(), Default::default());
-        self.wants.streams.insert(id, WantStream { kind, wanted, unread, changed, unreadable, seen });
+        let (unread, (changed, unreadable, deleted)) = (wanted.reads().collect(), Default::default());
+        self.wants
+            .streams
+            .insert(id, WantStream { kind, wanted, unread, changed, unreadable, seen, deleted });
 
         let list = self.wants.list();
         let (entries, bytes) = (list.iter().flat_map(Wanted::reads).count(), encode_wants(&list));
@@ -199,11 +224,14 @@ impl Node {
             for (key, it) in store.prefix_deletions(kind, keys.first(), on_page) {
                 if stream.seen.get(&key).is_none_or(|((seen, _), _)| *seen < it.version) {
                     deletions.push(deletion(store, &key, it));
+                    let prefix = first_key(&key);
+                    stream.deleted.push_back((prefix.into(), it.version, prefix.into()));
                     stream.seen.insert(key, ((it.version, None), true));
                 }
             }
             keys.from(next).into_iter().for_each(|rest| stream.unread.push_front(rest));
         }
+        stream.forget_deleted();
         self.follow_store(now);
         let (is_any, level_with) = (records.len() + deletions.len() > 0, self.bulk.level.ages(now, kind));
         is_any.then_some(Values {
@@ -285,5 +313,31 @@ impl Node {
              They go on when the backlog before those has arrived."
                 .into()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_want_forgets_the_keys_that_a_prefix_deletion_removes_a_few_at_a_time() {
+        let removed = (0..5 * PAGE_KEYS).map(|number| (format!("day/{number}"), 1));
+        let kept = [("dawn", 1), ("day/1/rewritten", 3), ("days", 1)];
+        let keys = removed.chain(kept.map(|(key, version)| (key.to_owned(), version)));
+        let mut stream = WantStream {
+            kind: TypeId(0),
+            wanted: Wanted::default(),
+            unread: VecDeque::new(),
+            changed: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
+            seen: keys.map(|(key, version)| (key, ((Version::from(version), None), true))).collect(),
+            deleted: [("day/".into(), 2.into(), "day/".into())].into(),
+        };
+        stream.forget_deleted();
+        assert!(stream.seen.len() > 3 * PAGE_KEYS);
+        (0..2).for_each(|_| stream.forget_deleted());
+        assert!(stream.deleted.is_empty());
+        assert_eq!(Vec::from_iter(stream.seen.keys()), kept.map(|(key, _)| key));
     }
 }

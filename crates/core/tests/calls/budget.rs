@@ -327,7 +327,7 @@ fn a_local_value_that_pruning_has_passed_over_is_freed_once_it_is_superseded() {
 #[test]
 fn a_refusal_blames_cursors_only_if_there_are_any() {
     let mut team = Script::new(2, BUDGET);
-    team.subscribe(0, ALL, Start::Beginning);
+    team.subscribe(0, ALL, Start::Token(Default::default()));
     team.run(3);
     team.stop_and_start(0);
     team.write_all(0, ALL, &[("", &[1; 50_000][..]); 20]).unwrap();
