@@ -238,7 +238,11 @@ async fn serve_team(
     transfers.stop().await;
     let exit = exit.map_err(Failure::ToRun)?;
 
-    let _ = tokio::time::timeout(FAREWELL, server.stop()).await;
+    // A client that is slow to read must not hold up the next boot.
+    let drained = server.stop();
+    if matches!(exit, Exit::Stopped) {
+        let _ = tokio::time::timeout(FAREWELL, drained).await;
+    }
     tasks.shutdown().await;
     Ok(exit)
 }

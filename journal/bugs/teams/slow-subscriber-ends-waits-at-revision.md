@@ -1,4 +1,4 @@
-# A slow subscriber ends others' waits at a revision (open)
+# A slow subscriber ends others' waits at a revision
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. `serve_team` in `crates/daemon/src/lib.rs` waits `FAREWELL` for old connections before it opens again. They could drain beside the new boot.
 
-**Test.** `tests/bugs/open/slow-subscriber-ends-waits-at-revision.py`.
+**Fix.** Only a node that stops waits for its connections. At a revision they drain beside the new boot, as they did after the half second.
+
+**Test.** `tests/bugs/fixed/slow-subscriber-ends-waits-at-revision.py`.

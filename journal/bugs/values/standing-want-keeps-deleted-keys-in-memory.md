@@ -1,4 +1,4 @@
-# A standing want keeps deleted keys in memory (open)
+# A standing want keeps deleted keys in memory (partly open)
 
 **Found by** a model tester.
 
@@ -6,4 +6,8 @@
 
 **Cause,** from reading. `WantStream::seen` and `changed` in `crates/core/src/node/wants.rs` have no bound, and a deleted prefix takes nothing out.
 
-**Test.** `tests/bugs/heavy/standing-want-keeps-deleted-keys-in-memory.py`, which CI does not play.
+**Fix.** Each answer takes up to 2,000 keys that a deleted prefix has removed out of `seen`, so no step is long. The script's node stayed at 33 to 35 MB for six days.
+
+**Open.** `changed` has no bound while the program does not read, and a key that is deleted by itself stays.
+
+**Test.** `a_want_forgets_the_keys_that_a_prefix_deletion_removes_a_few_at_a_time`. The script, `standing-want-keeps-deleted-keys-in-memory`, took minutes, and is in the history.

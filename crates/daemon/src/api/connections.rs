@@ -81,11 +81,11 @@ impl Server {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(self.clone().accept(listener)));
     }
 
-    /// Takes no more calls, and returns once the open ones have ended.
-    pub async fn stop(&self) {
+    /// Takes no more calls from now on. The open ones go on, and the future says when they have ended.
+    pub fn stop(&self) -> impl Future<Output = ()> {
         self.stopping.cancel();
         self.connections.close();
-        self.connections.wait().await;
+        self.connections.wait()
     }
 
     async fn accept(self: Arc<Self>, listener: UnixListener) {

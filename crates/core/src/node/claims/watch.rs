@@ -149,7 +149,7 @@ impl Node {
         let details = [
             (recovering, "Started, and unable to vote until more teammates have answered", ""),
             (near - recovering, "In reach, and yet to answer", ""),
-            (missing - near - absent, "Yet to answer, and not heard here or by a neighbour", ""),
+            (missing - near - absent, "Not heard here or by a neighbour, and yet to answer", ""),
             (absent, "Out of range", advice),
         ];
         let details = details.into_iter().filter(|(nodes, ..)| !nodes.is_empty());
