@@ -108,6 +108,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [node-cost](node-cost.md) | Where do a node's processor time and wear go? | To wake-ups and whole blocks. Nothing that keeps the promises has cut them much. |
 | [guided-build](guided-build.md) | How are packages built? | With thin LTO and a profile of running nodes, which saves over a fifth. |
 | [plain-transport](plain-transport.md) | What does HTTP/2 cost a node and its clients? | A twelfth of a node and most of a Python call, so the clients do without it. |
+| [fair-connections](fair-connections.md) | What keeps one program's large calls from stopping others? | Half of the room for its requests, and turns for its reads. |
 | [hundred-fifty-teams](hundred-fifty-teams.md) | What makes 150 teams late, and what has helped? | Turns at the disk above all, a longer lease and fewer calls. |
 | [gathering](gathering.md) | May a node read its frames by the clock? | Not yet. It saves a seventh of its time, and costs 0.5% of the goodput. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |
