@@ -93,12 +93,8 @@ fn main() -> ExitCode {
     let cli: Cli = rille_program::arguments();
     // The log has a thread, so these come first.
     rille_program::heed_children();
-    let is_node = matches!(cli.command, Command::Node(_) | Command::Tether(_));
-    if is_node {
+    if matches!(cli.command, Command::Node(_) | Command::Tether(_)) {
         rille_daemon::set_up_heap();
-    }
-    if is_node || matches!(cli.command, Command::Run(_)) {
-        rille_daemon::map_code_on_huge_pages();
     }
     logging::start(cli.log);
     let outcome = cli.command.run();

@@ -18,7 +18,6 @@ mod fingerprint;
 mod growth;
 mod hangups;
 mod heap;
-mod huge_pages;
 mod key_change;
 mod keys;
 mod link;
@@ -49,7 +48,6 @@ pub use directory::{
 };
 pub use growth::is_chosen;
 pub use heap::set_up_heap;
-pub use huge_pages::map_code_on_huge_pages;
 pub use keys::{Revoked, new_key, read_key, read_keys, revoke_old_key, write_keys};
 pub use moves::keep_signs_of_move;
 pub use transfers::damaged_files;
