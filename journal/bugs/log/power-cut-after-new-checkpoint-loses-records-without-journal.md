@@ -8,10 +8,11 @@
 
 **Fix.** No file's blocks are freed before the disk knows that it has gone. `HeldBlocks` keeps the file open while it loses its name, and syncs its inode before closing it.
 Every removal and replacement takes one: the log's, the node's other files', the shelf's and the bridge's spool's. That also covers a segment that a snapshot still has open, which was not synced before.
-In one run of the script each, `e2fsck -p` gave up after 77 of 273 cuts on 338cd33d, and after none of 275 with the fix. Neither run lost a record, so the script now fails on that refusal too.
+In one run of the script each, `e2fsck -p` gave up after 77 of 273 cuts on 338cd33d, and after none of 275 with the fix. Neither run lost a record, so the script now also fails if that follows one cut in twenty.
+It first allowed none. A model tester met one in 1,587 cuts, between the syncs of a directory and a new inode, which no program can avoid.
 
 **Cost.** One fsync for each file that goes and has blocks. A rewrite of the checkpoints takes two more.
 
-**Left.** A kill between the removal and the sync, followed by a power cut within seconds, is like another program's removal, which the manual names. The simulated disk has no blocks to share, so only the script shows this.
+**Left.** [A cut inside an fsync](power-cut-inside-fsync-loses-records-without-journal.md). A kill between the removal and the sync, followed by a power cut within seconds, is like another program's removal, which the manual names. The simulated disk has no blocks to share, so only the script shows this.
 
 **Test.** `tests/bugs/fixed/power-cut-after-new-checkpoint-loses-records-without-journal.py`.

@@ -3,7 +3,8 @@
 The new checkpoint is renamed over the old one, whose blocks are freed without a sync, so the disk still has its inode. A new segment takes
 them, and `e2fsck` then repairs the old checkpoint at that segment's cost. A node rewrites some of 6,000 keys and writes small findings. A cut
 is a copy of the loop device's file, while the node is frozen and nothing is being written.
-The loss is rare. Far more often `e2fsck -p` only refuses to go on, which stops a robot's boot, so that fails too.
+The loss is rare. Far more often `e2fsck -p` only refuses to go on, which stops a robot's boot, so that fails too,
+if it follows one cut in twenty. A cut between the syncs of a directory and an inode can always cause it.
 With --control the file system has a journal. Needs root, a loop device and e2fsprogs.
 """
 
@@ -94,6 +95,6 @@ while time.monotonic() < end and len(losses) < 2:
         print(*(line for line in repairs.splitlines() if "inode #" in line or "Clear?" in line), sep="\n")
 lab.need(lambda: cuts > 0, 1, "the disk was never at rest")
 lab.verdict(
-    not losses and not stops,
+    not losses and stops < cuts / 20,
     f"of {cuts} cuts, `e2fsck -p` gave up after {stops}; saved findings lost: {losses}",
 )

@@ -22,6 +22,8 @@ const SILENCE: Duration = Duration::from_secs(10);
 const DOUBT: Duration = Duration::from_millis(100);
 /// How long a host keeps the frames for an address that does not answer ARP or neighbour discovery.
 const ARP_WAIT: Duration = Duration::from_secs(3);
+/// A host forgets an address after about half a minute of silence. Until then no call waits, and one every half second finds a link that returns.
+const CALLS_PER_SILENCE: u32 = 60;
 /// Datagrams for each frame from an address that has proved nothing. QUIC allows the same factor (RFC 9000, section 8).
 const UNPROVED_COPIES: u8 = 3;
 
@@ -44,8 +46,8 @@ pub struct Peer {
     unproved: Option<(Path, u8)>,
     /// Counts its frames, since a peer without a link is tried at each of its addresses in turn.
     turn: usize,
-    /// When it may next be called through a crowded socket.
-    call_at: Time,
+    /// When its last frame left.
+    sent_at: Option<Time>,
 }
 
 impl Peer {
@@ -93,14 +95,13 @@ impl Peer {
     }
 
     /// Whether the next frame may leave. Those for a peer that is away wait in the host, and take room in the socket. So while that
-    /// `is_crowded`, one waits at a time, and the rest of the room stays for the peers that are there.
+    /// `is_crowded`, they get rarer as the silence lasts, until one waits at a time. The rest of the room stays for the peers that are there.
     pub fn may_be_sent_to(&mut self, now: Time, is_crowded: impl FnOnce() -> bool) -> bool {
-        let is_there = self.is_linked
-            || self.proved.is_some_and(|(_, heard)| now - heard < SILENCE)
-            || self.unproved.is_some_and(|(_, copies)| copies > 0);
-        let may = is_there || now >= self.call_at || !is_crowded();
+        let is_there = self.is_linked || self.unproved.is_some_and(|(_, copies)| copies > 0);
+        let gap = self.proved.map_or(ARP_WAIT, |(_, heard)| ARP_WAIT.min((now - heard) / CALLS_PER_SILENCE));
+        let may = is_there || self.sent_at.is_none_or(|sent| now - sent >= gap) || !is_crowded();
         if may {
-            self.call_at = now + ARP_WAIT;
+            self.sent_at = Some(now);
         }
         may
     }
@@ -196,7 +197,7 @@ mod tests {
     }
 
     #[test]
-    fn a_crowded_socket_takes_one_call_at_a_time_for_an_absent_peer_and_all_frames_for_one_that_is_heard() {
+    fn a_crowded_socket_takes_one_call_at_a_time_for_an_absent_peer_and_more_for_one_that_was_heard_lately() {
         let mut peer = Peer::new(&path(2).address.into());
         let sent = |peer: &mut Peer, from: u32, is_crowded| {
             let times = (from..from + 60).map(|tenth| Time::ZERO + Duration::from_millis(100) * tenth);
@@ -204,7 +205,7 @@ mod tests {
         };
         assert_eq!((sent(&mut peer, 0, true), sent(&mut peer, 60, false)), (2, 60));
         peer.heard(Time::ZERO + 4 * ARP_WAIT, Sender::Fresh(NodeId(1)), path(2));
-        assert_eq!(sent(&mut peer, 120, true), 60);
+        assert_eq!([120, 420, 3000].map(|from| sent(&mut peer, from, true)), [60, 10, 2]);
     }
 
     /// Two hosts with two addresses on each of two interfaces, whose paths come and go. Each lists the other's first address.
