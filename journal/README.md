@@ -93,6 +93,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | entry | question | choice |
 | --- | --- | --- |
 | [claims-on-full-and-old-disks](claims-on-full-and-old-disks.md) | How does a full node end its tasks, and which missed boot voids an ending? | In batches, with no name saved twice. Only one that has confirmed a grant. |
+| [rounds-wait-for-room](rounds-wait-for-room.md) | How do renewals go on a full disk? | They wait above the last room, and a seal leaves some for its checkpoint. |
 | [claims](claims.md) | How is a task granted once, with no leader? | Majority rounds, whose messages are records. |
 | [rosters](rosters.md) | How does the team change? | The next roster is chosen like a task's owner. |
 | [old-settings](old-settings.md) | What may a node decide by settings that may be old? | Nothing for good. One gate holds pruning, and the log remembers `"always"`. |
@@ -108,6 +109,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [node-cost](node-cost.md) | Where do a node's processor time and wear go? | To wake-ups and whole blocks. Nothing that keeps the promises has cut them much. |
 | [guided-build](guided-build.md) | How are packages built? | With thin LTO and a profile of running nodes, which saves over a fifth. |
 | [plain-transport](plain-transport.md) | What does HTTP/2 cost a node and its clients? | A twelfth of a node and most of a Python call, so the clients do without it. |
+| [fair-connections](fair-connections.md) | What keeps one program's large calls from stopping others? | Half of the room for its requests, and turns for its reads. |
 | [hundred-fifty-teams](hundred-fifty-teams.md) | What makes 150 teams late, and what has helped? | Turns at the disk above all, a longer lease and fewer calls. |
 | [gathering](gathering.md) | May a node read its frames by the clock? | Not yet. It saves a seventh of its time, and costs 0.5% of the goodput. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |

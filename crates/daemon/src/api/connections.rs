@@ -81,11 +81,11 @@ impl Server {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(self.clone().accept(listener)));
     }
 
-    /// Takes no more calls, and returns once the open ones have ended.
-    pub async fn stop(&self) {
+    /// Takes no more calls from now on. The open ones go on, and the future says when they have ended.
+    pub fn stop(&self) -> impl Future<Output = ()> {
         self.stopping.cancel();
         self.connections.close();
-        self.connections.wait().await;
+        self.connections.wait()
     }
 
     async fn accept(self: Arc<Self>, listener: UnixListener) {
@@ -119,7 +119,7 @@ impl Server {
     async fn serve(self: Arc<Self>, socket: Socket, is_admitted: bool) {
         let Some(Ok(first)) = self.stopping.run_until_cancelled(socket.peek()).await else { return };
         let gate = Gate((!is_admitted).then(|| self.shared.connections.complaint()));
-        let (calls, limits) = (self.calls.clone(), self.limits.clone());
+        let (calls, limits) = (self.calls.clone(), self.limits.for_connection());
         if matches!(first, kind::CALL | kind::ANNOUNCE) {
             plain::serve(calls, socket, limits, gate, &self.stopping).await;
         } else {

@@ -27,6 +27,7 @@ impl Node {
         self.store.set_in_range(self.links.neighbours);
         self.store.set_out_of_reach(self.links.out_of_reach(now, self.store.teammates()));
         self.claims.machine.set_capacity(self.store.capacity(self.claims.machine.capacity()));
+        self.note_room_for_claims();
         let missing = match self.claims.machine.obstacle() {
             Some(Obstacle::Silence(nodes) | Obstacle::Recovering(_, nodes)) => Some(nodes),
             _ => self.group().and_then(|group| self.claims.machine.lacked_by(group)),
@@ -114,6 +115,9 @@ impl Node {
                  resume --claims` on one node that says this.",
                 names(NodeSet::all(machine.roster().size))
             ),
+            _ if self.store.lacks_room_for_rounds() => "Claims wait, and so do the new fencing numbers that a reboot gives this \
+                                                        node's tasks: its disk is full. Make room on it."
+                .into(),
             _ if !at_odds.is_empty() => format!(
                 "The team files of {} have another `disk_faults` than this node's, so their votes on claims do not \
                  count here. Give every node the same number.",
@@ -129,8 +133,9 @@ impl Node {
     fn explain_stall(&self, now: Time, obstacle: Option<Obstacle>, missing: NodeSet) -> String {
         let (machine, names) = (&self.claims.machine, |nodes| self.schema.names(nodes));
         let (voters, majority) = (machine.roster().voters().len(), machine.roster().majority());
-        let absent = self.links.out_of_reach(now, missing - self.in_range());
-        let near = missing - absent;
+        let near = missing & self.in_range();
+        // A way to a node that has gone outlasts it, so only the lack of one is certain.
+        let absent = self.links.out_of_reach(now, missing - near);
         let recovering = near & machine.recovering();
         // A minority can retire nobody, and its request would stand when it meets the others again.
         let advice = match voters - absent.len() >= majority {
@@ -148,6 +153,7 @@ impl Node {
         let details = [
             (recovering, "Started, and unable to vote until more teammates have answered", ""),
             (near - recovering, "In reach, and yet to answer", ""),
+            (missing - near - absent, "Not heard here or by a neighbour, and yet to answer", ""),
             (absent, "Out of range", advice),
         ];
         let details = details.into_iter().filter(|(nodes, ..)| !nodes.is_empty());
