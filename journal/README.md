@@ -112,6 +112,8 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [fair-connections](fair-connections.md) | What keeps one program's large calls from stopping others? | Half of the room for its requests, and turns for its reads. |
 | [hundred-fifty-teams](hundred-fifty-teams.md) | What makes 150 teams late, and what has helped? | Turns at the disk above all, a longer lease and fewer calls. |
 | [gathering](gathering.md) | May a node read its frames by the clock? | Not yet. It saves a seventh of its time, and costs 0.5% of the goodput. |
+| [where-the-air-goes](where-the-air-goes.md) | What does a whole shift wait for? | The air. |
+| [four-limits](four-limits.md) | Can no design avoid these? | Three outcomes can be avoided, at a price. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |
 | [large-team-on-one-host](large-team-on-one-host.md) | Are 128 real nodes in time? | With a fifth of `fleet`'s maps. With all, 32 cores are too few. |
 | [disk-turns](disk-turns.md) | Why does a busy host get half of its disk? | The write-back throttle. So the nodes of a run take 64 turns. |

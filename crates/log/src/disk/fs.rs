@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, IFlags, SeekFrom, StatxFlags, Timespec, Timestamps};
 
+use super::journal::is_unjournalled;
 use super::turns::in_turn;
 use super::{Disk, DiskFile, FileTimes, HeldBlocks};
 
@@ -378,6 +379,17 @@ impl DiskFile for FsFile {
         );
         self.touch()?;
         Ok(outcome?)
+    }
+
+    /// Without a journal, `e2fsck` clears the whole of a written extent that ends beyond the length.
+    fn prepare_append(&self, Range { start, end }: Range<u64>) -> io::Result<()> {
+        if end <= self.size()? || !is_unjournalled(&self.file) {
+            return Ok(());
+        }
+        // The write finds out for itself if there is no room. Without extents there is neither this call nor the danger.
+        let is_longer =
+            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), start, end - start).is_ok();
+        if is_longer { in_turn(|| self.file.sync_all()) } else { Ok(()) }
     }
 
     fn is_hole(&self, position: u64) -> io::Result<bool> {

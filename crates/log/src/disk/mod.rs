@@ -2,6 +2,7 @@
 
 mod fs;
 mod held;
+mod journal;
 mod sim;
 mod snapshot;
 mod turns;
@@ -97,6 +98,11 @@ pub trait DiskFile: Send + Sync {
     /// Takes room for `range` from the disk, and leaves the length as it is. Cutting the file gives it back.
     fn set_aside(&self, _range: Range<u64>) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+    /// Prepares a write of `range`, which may end beyond the length. Where a power cut during its sync could take the earlier
+    /// contents too, this first makes the new length durable, as far as the disk has room. The file then ends in zeros.
+    fn prepare_append(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
     }
     /// The length that the file can reach in the room that it has.
     fn capacity(&self) -> io::Result<u64> {

@@ -249,16 +249,14 @@ impl Writer {
             Some(tail) => tail,
             None => self.create_tail(plan.segment, plan.room_from()..plan.ahead)?,
         };
-        tail.write(plan.position.into(), &plan.bytes, plan.zeros)?;
         let end = u64::from(plan.position) + plan.bytes.len() as u64;
-        tail.size = tail.size.max(end);
         let least = (ahead / 2).min(SMALL_COMMIT as u64);
-        if tail.size <= end + least && plan.seal.is_none() {
+        let filled = (tail.size <= end + least && plan.seal.is_none()).then(|| {
             // What the segment's last commit leaves of the filler is wasted. A tail that is overlong may be sealed at any time.
             let most = if end < plan.segment_size { plan.segment_size + least + 1 } else { end + 2 * least };
-            tail.fill_to(most.min(end + ahead));
-        }
-        Ok(())
+            format::in_blocks(most.min(end + ahead))
+        });
+        tail.write(plan.position.into(), &plan.bytes, plan.zeros, filled)
     }
 
     /// Takes the `room` at once. If others have filled the disk since the seal, the reserve's file is the tail.

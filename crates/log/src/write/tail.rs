@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::DiskFile;
-use crate::format::{self, BLOCK, FILLER};
+use crate::format::{self, BLOCK, FILLER, FIRST_FRAME};
 
 /// A disk with less free space than this may not take a new segment.
 pub const ROOM_FOR_SEAL: u64 = 256 << 10;
@@ -80,18 +80,35 @@ impl TailFile {
         self.first_length.saturating_sub(format::in_blocks(self.size))
     }
 
-    /// Writes a commit. If that has the segment's block of `zeros`, the file gets a hole there, unless it reaches that far already.
+    /// Writes a commit, and filler up to the length `filled`. If the commit has the segment's block of `zeros`, the file gets a hole there, unless it reaches that far already.
     ///
     /// The block is never allocated, since `fast_commit` may have failed to replay a punched one (`journal/tail-room.md`).
-    pub fn write(&self, position: u64, bytes: &[u8], zeros: Option<u64>) -> io::Result<()> {
+    pub fn write(
+        &mut self,
+        position: u64,
+        bytes: &[u8],
+        zeros: Option<u64>,
+        filled: Option<u64>,
+    ) -> io::Result<()> {
+        let end = position + bytes.len() as u64;
+        let length = end.max(filled.unwrap_or(0));
         match zeros.filter(|zeros| *zeros > position) {
             Some(zeros) if self.file.size()? <= zeros => {
                 let (before, rest) = bytes.split_at((zeros - position) as usize);
                 self.file.write_at(position, before)?;
-                self.file.write_at(zeros + BLOCK, &rest[BLOCK as usize..])
+                self.file.write_at(zeros + BLOCK, &rest[BLOCK as usize..])?;
             }
-            _ => self.file.write_at(position, bytes),
+            _ => {
+                // A segment's first commit has no earlier one to lose.
+                if length > self.size && position > FIRST_FRAME.into() {
+                    self.file.prepare_append(self.size..length)?;
+                }
+                self.file.write_at(position, bytes)?;
+            }
         }
+        self.size = self.size.max(end);
+        filled.into_iter().for_each(|filled| self.fill_to(filled));
+        Ok(())
     }
 
     /// Reading the block first tells a hole from room that was set aside, which a file system may fill by itself.
@@ -130,8 +147,8 @@ impl TailFile {
 
     /// Goes block by block: one large write makes Linux cache large folios, each of which it then counts as
     /// written whole at every commit. Stops early on a full disk.
-    pub fn fill_to(&mut self, length: u64) {
-        while self.size < format::in_blocks(length) {
+    fn fill_to(&mut self, length: u64) {
+        while self.size < length {
             let filler = &[FILLER; BLOCK as usize][(self.size % BLOCK) as usize..];
             if self.file.write_at(self.size, filler).is_err() {
                 break;
