@@ -78,6 +78,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [settled-feeds](settled-feeds.md) | What does an old boot cost? | Nothing: feedback that has not changed is left out. |
 | [failed-greetings](failed-greetings.md) | Who brings records while a greeting is lost? | The common neighbours, as help. |
 | [crowd-meetings](crowd-meetings.md) | Why is a crowd late when it starts or joins? | Needless echoes, and help from all at once. Both are bounded. |
+| [crowd-losses](crowd-losses.md) | Why did some crowds deliver less than in 0.7.0? | A queue that was short for few writers too, and a frame counted for several versions. |
 | [depots](depots.md) | Who sends what a sleeper has missed? | The nodes that lack nothing themselves. |
 | [serial-radio](serial-radio.md) | Must slots be guarded where frames never collide? | No: a hub sees hidden nodes wait for each other. |
 | [split-teams](split-teams.md) | How do groups out of hearing share one channel in time? | Each learns of the others from its neighbours' waits. |

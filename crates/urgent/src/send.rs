@@ -149,12 +149,25 @@ impl Urgent {
         links.intervals.fast_beacon >= self.budgets[links.radio].channel.round * 2
     }
 
-    /// Whether a frame with such a part from each busy writer, in every short round, would leave half of the air.
-    fn has_air_for_all(&self, links: &Links, part: &Held) -> bool {
-        let Intervals { beacon_round, crowd, base_rate, .. } = links.intervals;
+    /// Whether there is air for a `part` of this node's `feed` although a newer version may have replaced it.
+    fn has_air_for_replaced(&self, links: &Links, feed: &Feed, part: &Held) -> bool {
+        let Intervals { beacon_round, crowd, base_rate, fast_beacon, .. } = links.intervals;
+        let channel = self.budgets[links.radio].channel;
+        // Where most of a crowd write, a frame for each version would take over half of the air.
+        let is_full =
+            fast_beacon >= channel.short_round * 2 && links.writers * 2 > links.crowd().unwrap_or(usize::MAX);
+        if !channel.is_long {
+            return !is_full;
+        }
+        // A long round replaces far more of them, so there the air itself decides.
+        let is_successor = |other: &&Held| other.line == part.line && other.arrived > part.arrived;
+        let newer = feed.parts.iter().rev().take_while(|other| other.seq > part.seq);
+        let successor = newer.filter(is_successor).last().filter(|_| is_full);
+        let frames = successor
+            .map_or(1.0, |next| channel.short_round.div_duration_f64(next.arrived - part.arrived).round());
         let frame = beacon_round / crowd + base_rate.bytes_time(part.bytes.len() + PART_HEADER_BYTES);
-        let air = frame * self.parities[links.radio].writers.len() as u32;
-        air <= self.budgets[links.radio].channel.short_round.mul_f64(MOST_SHARE)
+        let air = frame.mul_f64(frames.max(1.0)) * self.parities[links.radio].writers.len() as u32;
+        air <= channel.short_round.mul_f64(MOST_SHARE)
     }
 
     pub(super) fn confirmation_bytes(&self, now: Time, links: &Links, audience: NodeSet) -> usize {
@@ -216,11 +229,7 @@ impl Urgent {
         if !links.intervals.broadcast {
             return self.pick_addressed(now, links, first, pick);
         }
-        // Where most of a crowd write, their frames take over half of the air, and none is free for replaced versions.
-        let has_air = !self.is_crowd(links) || links.writers * 2 <= links.crowd().unwrap_or(usize::MAX);
         let channel = self.budgets[links.radio].channel;
-        // A long round replaces far more of them, so there the air itself decides.
-        let has_air = |part| if channel.is_long { self.has_air_for_all(links, part) } else { has_air };
         let patience = if channel.is_long && channel.round > FRESH_PATIENCE {
             LONG_ROUND_PATIENCE
         } else {
@@ -232,7 +241,8 @@ impl Urgent {
                 // The old copy of an `all` record that is sent again would call the living ones before it dead.
                 // A replaced version that has missed a home slot is not sent, or the newest would wait behind ever more.
                 let is_free = own.is_latest && now < part.arrived + channel.round * 9 / 8;
-                let is_wanted = if is_free && has_air(part) { part.expires > now } else { part.is_live(now) };
+                let is_wanted = part.is_live(now)
+                    || is_free && part.expires > now && self.has_air_for_replaced(links, own, part);
                 if part.sent[links.link_to(first)] == Time::ZERO && is_wanted {
                     let asks = Self::asked_at_once(links, audience, part);
                     pick(Pick {

@@ -22,7 +22,7 @@ The drawn teams played 15 s of seeds 200001 and 200002. Only 0.7.0 had late reco
 
 Two other models drew 146 more crowds, with no more late records. In the 25 of one's 134 that changed, versions rose from 70% to 91%, and delivered maps fell from 18.2% to 16.6%.
 
-**Open: fast poses in a large crowd.** The rule counts one version in each frame, so faster keys are left to the usual thinning, which lets them have up to half of the air. 0.7.0 skipped there by the crowd's size.
+**Fast poses in a large crowd,** [since fixed](../../crowd-losses.md#a-frame-for-each-version). The rule counted one version in each frame, so faster keys were left to the usual thinning, which lets them have up to half of the air. 0.7.0 skipped there by the crowd's size.
 
 | at 20 Hz: versions %, and goodput in kbit/s | 0.7.0 | before | after |
 | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ Two other models drew 146 more crowds, with no more late records. In the 25 of o
 | 16 of 22 on 700 kbps, two seeds | 44, 1,943 | 39, 2,144 | 72, 1,495 |
 
 The worst drawn crowd delivers 4.2% of its maps, and 9.3% in 0.7.0. I took the first such case for a fair trade, and measured the others against 0.7.0 only after the freeze.
-The likely cure is to count a frame for each version where 0.7.0's rule would skip. `fast_poses_of_a_large_crowd_leave_bulk_its_air` is the open test.
+The cure counts a frame for each version where 0.7.0's rule would skip. `fast_poses_of_a_large_crowd_leave_bulk_its_air` is its test.
 
 **`throng` still skips,** and gets 71% where 0.7.0 gave 81%. A frame with a pose and acknowledgements takes about 2.2 ms, so 300 a second would take two thirds of the air before any repair.
 Sending the rest beside the newest would cost 100 × 70 bytes a second, or 5.6% of the air, which is over a fifth of what its maps get. That was not played.

@@ -123,9 +123,7 @@ fn a_mesh_is_held_to_what_its_floods_leave_though_two_members_are_off() {
     assert!(delays.iter().sum::<f64>() < 3.0 * 105.0, "{delays:?}");
 }
 
-/// An open bug, which the known issues list. 0.7.0 skipped over half of the versions, and had 6.5 Mbit/s.
 #[test]
-#[should_panic(expected = "bulk has less")]
 fn fast_poses_of_a_large_crowd_leave_bulk_its_air() {
     let mut scenario = crowd(24, "loss = 0.03", "50ms", &[("0s", 24)], "12s");
     scenario.loads[2].backlog = 5;
@@ -133,9 +131,7 @@ fn fast_poses_of_a_large_crowd_leave_bulk_its_air() {
     assert!(report.goodput_bps > 5.8e6, "bulk has less\n{report}");
 }
 
-/// An open bug, which the known issues list. 0.7.0 left 5% idle.
 #[test]
-#[should_panic(expected = "air is idle")]
 fn a_crowd_with_few_poses_leaves_little_air_idle_beside_a_backlog() {
     let mut scenario = Scenario::parse(include_str!("../../../scenario/scenarios/crowd.toml")).unwrap();
     (scenario.duration, scenario.settle) = (Duration::from_secs(25), Duration::ZERO);

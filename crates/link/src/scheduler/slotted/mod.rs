@@ -36,6 +36,8 @@ const DOUBT_PAUSE: Duration = ms(20);
 const PRESSED_TIME: Duration = ms(1000);
 /// Nodes that wait for each other's frames say within this time that they hear each other.
 const MEETING_TIME: Duration = ms(700);
+/// While none has written a time-sensitive record, nodes count as writers for this long after they meet. Their applications may be starting.
+const FIRST_WRITE_TIME: Duration = ms(3000);
 /// However many nodes contend, this much of the queue's target is left.
 const LEAST_QUEUE_SHARE: f64 = 0.4;
 /// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
@@ -104,7 +106,11 @@ impl Slotted {
         medium.contention = self.contention.wait();
         medium.has_hidden = self.slots.has_table();
         let Tuning { hidden_target, queue_target, contenders, .. } = medium.tuning;
-        let spread = (contenders / (links.heard.len() + 1) as f64).clamp(LEAST_QUEUE_SHARE, 1.0);
+        // A node without time-sensitive records has no frame that must leave in this round.
+        let is_new = |node| now < links.session(node).since + FIRST_WRITE_TIME;
+        let is_starting = !medium.has_writers && links.heard.iter().any(is_new);
+        let writers = (links.heard.len() + 1).min(if is_starting { usize::MAX } else { traffic.origins });
+        let spread = (contenders / writers as f64).clamp(LEAST_QUEUE_SHARE, 1.0);
         medium.queue_frames = if medium.has_hidden { hidden_target } else { queue_target * spread };
         if medium.has_writers
             && !medium.is_guarded
