@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::future::pending;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -53,8 +53,17 @@ pub struct Bridge {
     pub boots: watch::Sender<u64>,
 }
 
+/// Why a run ends.
+#[derive(PartialEq)]
+pub enum End {
+    Stop,
+    /// Another run follows, with other routes.
+    Anew,
+}
+
 impl Bridge {
-    pub async fn run(&self, ros: Ros, stop: impl Future<Output = ()>) -> Result<()> {
+    /// Returns the ROS node if another run is to follow. Its subscriptions lose nothing meanwhile.
+    pub async fn run(&self, ros: Rc<Ros>, stop: impl Future<Output = End>) -> Result<Option<Rc<Ros>>> {
         let mut stop = pin!(stop);
         let rates = self.routes.iter().filter_map(|route| Some((&route.kind, route.max_rate.get()?)));
         let shares: HashMap<_, _> =
@@ -76,21 +85,28 @@ impl Bridge {
             .await
         };
         let (outbound, ledgers): (Vec<_>, Vec<_>) = tokio::select! {
-            opened = open => opened?.into_iter().unzip(),
-            () = &mut stop => return Ok(()),
-        };
+                   opened = open => opened?.into_iter().unzip(),
+                   end = &mut stop => {
+        ros.keep_subscriptions();
+        return Ok((end == End::Anew).then_some(ros));
+        }
+               };
         let mut saving = pin!(try_join_all(outbound.iter().zip(ledgers).map(|(it, ledger)| it.save(ledger))));
         let arrivals = Arrivals::new();
+        let (present, mut kept) = (RefCell::default(), None);
         let stopped = async {
-            stop.await;
-            self.part().await
+            let (end, turn) = (stop.await, self.part().await);
+            kept = Weak::upgrade(&present.borrow())
+                .filter(|_| end == End::Anew)
+                .inspect(|ros: &Rc<Ros>| ros.keep_subscriptions());
+            turn
         };
         let outcome = tokio::select! {
             biased;
             () = shared_memory::keep_reachable() => Ok(()),
             () = arrivals.keep_watch() => Ok(()),
-            failure = self.carry(ros, &outbound, &arrivals) => failure,
-            failure = &mut saving, if !outbound.is_empty() => return failure.map(drop),
+            failure = self.carry(ros, &present, &outbound, &arrivals) => failure,
+            failure = &mut saving, if !outbound.is_empty() => return failure.map(|_| None),
             failure = self.note_deliveries() => failure,
             () = self.owner.keep_noted() => Ok(()),
             // Last, so that what DDS has acknowledged is in the outboxes.
@@ -109,7 +125,7 @@ impl Bridge {
             failure = saving => drop(failure?),
         }
         outbound.iter().for_each(Outbound::abandon);
-        outcome
+        outcome.map(|()| kept)
     }
 
     /// Lets the batches that are under way be acknowledged. No other begins while the result is held.
@@ -118,13 +134,21 @@ impl Bridge {
         timeout(GRACE, self.turn.write()).await.ok()
     }
 
-    /// Runs the flows that need a ROS node, on this one and then on each successor. Returns only with an error.
-    async fn carry(&self, ros: Ros, outbound: &[Outbound<'_>], arrivals: &Arrivals) -> Result<()> {
+    /// Runs the flows that need a ROS node, on this one and then on each successor, which is noted as the `present` one. Returns only
+    /// with an error.
+    async fn carry(
+        &self,
+        mut ros: Rc<Ros>,
+        present: &RefCell<Weak<Ros>>,
+        outbound: &[Outbound<'_>],
+        arrivals: &Arrivals,
+    ) -> Result<()> {
         let listen = async |ros: Rc<Ros>| {
             try_join(ros.watch(), try_join_all(outbound.iter().map(|it| it.listen(&ros, arrivals)))).await
         };
-        let (mut ros, mut former) = (Rc::new(ros), None);
+        let mut former = None;
         loop {
+            present.replace(Rc::downgrade(&ros));
             let mut listening = Box::pin(listen(ros.clone()));
             let handing_over = async {
                 let Some(former) = former else { return Ok(()) };
