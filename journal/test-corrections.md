@@ -1034,3 +1034,8 @@ It now demands a mean of 0.84 over eight seeds, where both have 0.845. That marg
 In `disks-9100009` a client shows a node an own version that it never gave out, before that first log has had a voter's answer. A write above `max_bytes` then gets `CatchingUp`, and the simulator demanded `TooLarge`.
 But a new log in place of a lost one, whose client kept its floors, sees just the same, and may lack a revision that allows the write. `a_first_log_that_is_shown_an_own_version_puts_off_a_write_that_a_lost_revision_allows` plays that history.
 The checker already allowed a misled node to refuse reads. It now allows that node this answer too, and only for a write that it could have refused for good.
+
+## A swapped card
+
+`shared-modem-address-hides-clone --swapped` and a test of the claims demanded that a holder with a swapped network card gets its task back unattended. A clone looks the same, so that demanded a double grant.
+They now demand the wait, and the grant after the operator's word. A node without tasks must still need no operator.

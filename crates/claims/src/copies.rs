@@ -88,20 +88,17 @@ impl Claims {
         self.compares_with_last_run(Fingerprint::may_be_elsewhere)
     }
 
-    /// Whether this node has kept tasks through the swap of a network card. A clone on counterfeit hardware would look the same.
-    pub fn has_new_card(&self) -> bool {
-        self.compares_with_last_run(Fingerprint::has_new_card) && self.may_hold_tasks()
-    }
-
     fn compares_with_last_run(&self, compare: fn(&Fingerprint, &Fingerprint) -> bool) -> bool {
         self.generations.fingerprints(self.config.me).any(|known| compare(&self.config.fingerprint, known))
     }
 
-    /// The sources in which this boot differs from where its node has last run.
+    /// The sources in which this boot differs from where its node has last run. While it has tasks, any replaced card counts.
     pub(crate) fn differences(&self) -> BTreeSet<u8> {
         let known = self.generations.fingerprints(self.config.me);
         let others = known.filter(|known| **known != self.config.fingerprint);
-        others.flat_map(|known| known.differences(&self.config.fingerprint)).collect()
+        let has_new_card = self.compares_with_last_run(Fingerprint::has_new_card) && self.may_hold_tasks();
+        let sources = others.flat_map(|known| known.differences(&self.config.fingerprint));
+        sources.chain(has_new_card.then_some(Fingerprint::NETWORK_CARDS)).collect()
     }
 
     /// Notes what has changed without a difference, as when the directory has been renamed.
@@ -109,24 +106,11 @@ impl Claims {
         if !self.recovered || self.may_be_copy() {
             return;
         }
-        let mut merged = self.merged_fingerprint();
-        if self.has_new_card() {
-            merged.insert(Fingerprint::NEW_CARD, 0);
-        }
+        let merged = self.merged_fingerprint();
         let has_changed = !merged.is_empty() && !self.generations.fingerprints(self.config.me).eq([&merged]);
         if self.own_grants.as_mut().is_some_and(OwnGrants::begin_takeover) || has_changed {
             self.start_generation(merged);
         }
-    }
-
-    /// Takes an operator's word that a network card has been swapped. Returns whether status had asked for it.
-    pub fn accept_new_card(&mut self) -> bool {
-        let is_new = self.recovered && !self.may_be_copy() && self.has_new_card();
-        if is_new {
-            self.start_generation(self.merged_fingerprint());
-            self.woken = true;
-        }
-        is_new
     }
 
     fn merged_fingerprint(&self) -> Fingerprint {

@@ -39,8 +39,6 @@ impl Fingerprint {
     pub const PATH_IN_USE: u8 = 16;
     /// Present in what a node tells the team while it has grants to renew, so that its next disk inherits that duty.
     pub(crate) const RENEWING: u8 = 17;
-    /// Present in the same while it has tasks from before a network card was replaced.
-    pub(crate) const NEW_CARD: u8 = 18;
     /// The serial numbers of the board and its processor.
     const BOARD: [u8; 5] = [3, 4, 5, 8, 9];
 
@@ -85,8 +83,7 @@ impl Fingerprint {
 
     /// Whether this is a robot whose network card has been swapped since `earlier`, or else a clone on counterfeit hardware.
     pub(crate) fn has_new_card(&self, earlier: &Self) -> bool {
-        earlier.has(Self::NEW_CARD)
-            || self.may_go_on(earlier) && self.has_replaced(earlier, Self::NETWORK_CARDS)
+        self.may_go_on(earlier) && self.has_replaced(earlier, Self::NETWORK_CARDS)
     }
 
     fn shares_path(&self, earlier: &Self) -> bool {

@@ -3,7 +3,7 @@
 Their SD cards have one counterfeit CID, and nothing else differs. The first is granted a task and is out of range. The second boots from an
 image of its card, and claims the task.
 --early: the image is taken before the claim.
---new-card: their boards have one serial number too, and their network cards differ. That looks like a swapped card, so status must warn
+--new-card: their boards have one serial number too, and their network cards differ. That looks like a swapped card, so the claim must wait
 until the operator has said that it was one.
 --control: only the first robot's process restarts, and the task keeps its number.
 """
@@ -29,11 +29,11 @@ team = Team("lander", "base", "rover")
 
 
 def fence(task: str) -> int:
-    return rover.json("claim", task, "--timeout", "20s").get("fence", 0)
+    return rover.json("claim", task, "--timeout", "20s").get("fence") or 0
 
 
 def warns() -> bool:
-    return any("network card" in problem for problem in rover.json("status")["problems"])
+    return any("other hardware" in problem for problem in rover.json("status")["problems"])
 
 
 for voter in voters:
@@ -51,7 +51,10 @@ if not CONTROL:
 rover.start(*first if CONTROL else second)
 number, warnings = fence("site-7"), [warns()]
 if NEW_CARD:
+    if number and not CONTROL:
+        verdict(False, f"the clone is granted the task, under number {number}")
     rover.call("resume", "--claims")
+    number = fence("site-7")
     warnings.append(warns())
 is_right = number == 1 if CONTROL else number > 1
 verdict(

@@ -3,8 +3,8 @@
 Two PCs boot from USB sticks. Their wired and Wi-Fi cards differ, but their cellular modems have one address. The second stick is an image of
 the first, taken before the claim. The first robot is granted a task and is out of range, and the second claims it.
 --held: the image is taken after the claim.
---swapped: there is one robot, with a real board and SD card, and its only Wi-Fi card is swapped. It must get its task back unattended.
-That looks like the next case with an image from after the claim, so the fencing number must rise.
+--swapped: there is one robot, with a real board and SD card, and its only Wi-Fi card is swapped. That looks like the next case
+with an image from after the claim, so it gets its task back only after `rille resume --claims`, and under a higher number.
 --counterfeit: the two robots have one serial number on their boards and one on their SD cards, and only their network cards differ.
 --control: the robots have no modem.
 """
@@ -54,4 +54,8 @@ if not SWAPPED:
     image.rename(rover.dir)
 boot(2)
 second = claim("site-7")
-verdict(second.get("fence") == (original + 1 if SWAPPED else None), f"the second boot is answered {second}")
+if SWAPPED and not second.get("fence"):
+    rover.call("resume", "--claims")
+    third = claim("site-7")
+    verdict(third.get("fence") == original + 1, f"after the operator's word it is answered {third}")
+verdict(not second.get("fence"), f"the second boot is answered {second}")

@@ -438,7 +438,7 @@ fn an_address_that_two_robots_share_neither_hides_a_clone_nor_shows_that_a_run_h
 }
 
 #[test]
-fn a_card_that_is_swapped_or_found_late_needs_no_operator() {
+fn a_card_that_is_found_late_or_is_swapped_between_tasks_needs_no_operator() {
     let board_and_disk = [(8, 31), (Fingerprint::DISKS, 30)];
     for (boots, more) in [([&[40][..], &[41], &[42]], &board_and_disk[..]), ([&[40, 41], &[40], &[41]], &[])]
     {
@@ -446,28 +446,33 @@ fn a_card_that_is_swapped_or_found_late_needs_no_operator() {
         for (kernel_boot, cards) in (1..).zip(boots) {
             start(world, None, &with_cards(kernel_boot, cards, more));
             assert!(matches!(call(world, D, claim()), Outcome::Granted { .. }), "{cards:?}");
+            if !more.is_empty() {
+                assert_eq!(call(world, D, release()), Outcome::Done);
+                world.settle(world.team());
+            }
         }
     }
 }
 
 #[test]
-fn a_shared_card_beside_a_replaced_one_does_not_give_a_clone_its_originals_number() {
+fn a_holder_with_a_replaced_card_waits_for_an_operator_whatever_else_it_shares() {
     let board_and_disk = [(8, 31), (Fingerprint::DISKS, 30)];
-    for shared in [vec![(Fingerprint::DOUBTED, 40)], vec![]] {
-        let more = [&board_and_disk[..], &[(Fingerprint::NETWORK_CARDS, 40)], &shared].concat();
+    let card = (Fingerprint::NETWORK_CARDS, 40);
+    for shared in [vec![card, (Fingerprint::DOUBTED, 40)], vec![card], vec![]] {
+        let more = [&board_and_disk[..], &shared].concat();
         let world = &mut World::settled(4, 1, None);
-        for (kernel_boot, card, is_named) in [(1, 41, false), (2, 41, false), (3, 42, true), (4, 42, true)] {
-            start(world, None, &with_cards(kernel_boot, &[card], &more));
-            assert_eq!(call(world, D, claim()), Outcome::Granted { fence: kernel_boot.into() });
-            assert_eq!(world.claims(D).has_new_card(), is_named);
+        start(world, None, &with_cards(1, &[41], &more));
+        assert_eq!(call(world, D, claim()), GRANTED);
+        for kernel_boot in [2, 3] {
+            start(world, None, &with_cards(kernel_boot, &[42], &more));
+            assert_eq!(call_within(world, NodeSet::all(4), D, claim()), None);
+            assert_eq!(world.claims(D).obstacle(), Some(Obstacle::OtherHardware));
         }
-        let mut ended = world.clone();
-        assert_eq!(call(&mut ended, D, release()), Outcome::Done);
-        assert!(world.tell(D, Claims::accept_new_card));
-        for world in [world, &mut ended] {
-            assert!(matches!(call(world, D, claim()), Outcome::Granted { .. }));
-            assert!(!world.claims(D).has_new_card());
-        }
+        assert!(world.tell(D, Claims::rule_out_copy));
+        world.settle(world.team());
+        assert_eq!(world.answers[D.index()], Some(Outcome::Granted { fence: 2 }));
+        start(world, None, &with_cards(4, &[42], &more));
+        assert_eq!(call(world, D, claim()), Outcome::Granted { fence: 3 });
     }
 }
 

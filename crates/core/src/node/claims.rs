@@ -383,8 +383,7 @@ impl Node {
     /// disks. Returns whether the claims were waiting for either.
     pub fn resume_claims(&mut self, now: Time) -> bool {
         let machine = &mut self.claims.machine;
-        let was_waiting =
-            machine.rule_out_copy() || machine.overlook_lost_disks() || machine.accept_new_card();
+        let was_waiting = machine.rule_out_copy() || machine.overlook_lost_disks();
         self.step_claims(now);
         was_waiting
     }

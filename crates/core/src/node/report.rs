@@ -301,7 +301,6 @@ impl Node {
             self.query_problem(now),
             self.hole_problem(now),
             self.claims_problem(now),
-            self.new_card_problem(),
             self.duplicate_node_problem(now),
             self.store.retired.contains(self.store.me).then(|| "The team has retired this node.".into()),
         ];

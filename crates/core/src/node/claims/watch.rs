@@ -51,15 +51,6 @@ impl Node {
         })
     }
 
-    pub(in crate::node) fn new_card_problem(&self) -> Option<String> {
-        (self.claims.machine.has_new_card() && !self.may_be_copy()).then(|| {
-            "This node has kept its tasks, under higher fencing numbers, although a network card has been replaced. If this \
-             robot is a clone with the same serial numbers, its original may be working on them too: stop one of the two. \
-             If the card was swapped, run `rille resume --claims`."
-                .into()
-        })
-    }
-
     pub(in crate::node) fn claims_problem(&self, now: Time) -> Option<String> {
         let machine = &self.claims.machine;
         let (voters, names) = (machine.roster().voters().len(), |nodes| self.schema.names(nodes));
