@@ -1,9 +1,11 @@
-# A file that all recipients have stays lost (open)
+# A file that all recipients had stayed lost
 
 **Found by** a model tester.
 
 **How it showed.** A rover got a blank disk while one recipient slept. That one got the file from the lander, and the rover went on saying `lost`.
 
-**Cause,** from reading. Only the state `sending` leads to `delivered`.
+**Cause.** Only the state `sending` leads to `delivered`.
 
-**Test.** `tests/bugs/open/file-that-all-have-stays-lost.py`.
+**Fix.** The origin's review takes a lost file there too, by the same test.
+
+**Test.** `file-that-all-have-stays-lost`.

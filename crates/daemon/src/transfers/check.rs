@@ -16,6 +16,7 @@ pub fn damaged_files(dir: &NodeDir) -> Result<Vec<(String, Option<String>)>> {
     for id in shelf.ids().with_context(unreadable)? {
         let Some((state, bytes)) = shelf.open_with_state(id).with_context(unreadable)? else { continue };
         let manifest = match decode(&state, bytes.is_some()) {
+            Some(Saved::Outgoing(file)) if file.is_emptied && bytes.is_some() => continue,
             Some(Saved::Outgoing(file)) if !file.is_cancelled => file.manifest,
             Some(Saved::Incoming(file)) if file.stage == Stage::Whole && bytes.is_some() => file.manifest,
             Some(_) => continue,

@@ -14,6 +14,7 @@
 
 mod askers;
 mod calls;
+mod cancellations;
 mod catalog;
 mod check;
 mod copy;

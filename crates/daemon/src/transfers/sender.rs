@@ -14,6 +14,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::{JoinSet, yield_now};
 use tokio_util::sync::CancellationToken;
 
+use super::cancellations::Cancellations;
 use super::catalog::Catalog;
 use super::notes::{FileId, Manifest, Note, Piece, Source, Stage};
 use super::shelf::{Saved, Shelf};
@@ -46,6 +47,8 @@ pub struct Outgoing {
     #[serde(skip)]
     is_unsaved: bool,
     pub is_cancelled: bool,
+    /// Whether it has been delivered, and its bytes have made room for the note that says so.
+    pub is_emptied: bool,
 }
 
 impl OfFile for Outgoing {
@@ -63,7 +66,15 @@ impl Outgoing {
         let queue =
             Some(0..manifest.size).filter(|all| !manifest.offered && !all.is_empty()).into_iter().collect();
         let is_marked = manifest.offered && manifest.epoch.is_none();
-        Self { is_marked, manifest, pass: 0, queue, is_unsaved: false, is_cancelled: false }
+        Self {
+            is_marked,
+            manifest,
+            pass: 0,
+            queue,
+            is_unsaved: false,
+            is_cancelled: false,
+            is_emptied: false,
+        }
     }
 
     /// Saves the epoch of its note before a later file gets one. If the log is lost, a file without an epoch counts as the last.
@@ -105,6 +116,7 @@ pub struct Sender {
     unwritten: BTreeMap<(TypeId, NodeId), u64>,
     /// The delivered files whose last marker has been written since a recipient last spoke.
     closed: BTreeSet<FileId>,
+    cancellations: Cancellations,
 }
 
 /// The types for which the log has had no room since the last status. They hold up no other.
@@ -163,11 +175,7 @@ impl Sender {
         let Some(file) = self.files.get_mut(&id) else {
             return self.keep(shelf, id, Outgoing { is_cancelled: true, ..Outgoing::new(manifest) });
         };
-        shelf.amend(id, |saved| {
-            if let Saved::Outgoing(saved) = saved {
-                saved.is_cancelled = true
-            }
-        })?;
+        shelf.amend_outgoing(id, |saved| saved.is_cancelled = true)?;
         file.is_cancelled = true;
         shelf.remove_bytes(id)
     }
@@ -202,12 +210,7 @@ impl Sender {
 
     async fn settle_file(&mut self, catalog: &mut Catalog, shelf: &Shelf, id: FileId) -> Result<()> {
         let file = self.files.get_mut(&id).expect("only files that are here are unsettled");
-        // The copy is dropped for good, so the roles and the `to` must be those of now. So must the first note's epoch, which the
-        // node raises if it turns out to have lost a disk.
-        let is_delivered = is_delivered(catalog, id, &file.manifest)
-            && catalog.read(id).await.is_some()
-            && catalog.refresh().await.map(|_| is_delivered(catalog, id, &file.manifest))?
-            && !catalog.doubts_settings();
+        let is_delivered = is_surely_delivered(catalog, id, &file.manifest).await?;
         // The folder may be a backup, and the log may have yet to regain the note of the file's end.
         if file.manifest.epoch.is_some() && catalog.source(id).is_none() && catalog.read(id).await.is_none() {
             return Ok(());
@@ -250,6 +253,8 @@ impl Sender {
             let written = catalog.write(id, Note::Manifest(file.manifest.clone(), source)).await;
             if is_delivered && matches!(written, Err(Error::DiskFull(_))) {
                 // The copy may be what takes the note's room.
+                file.is_emptied = true;
+                shelf.amend_outgoing(id, |saved| saved.is_emptied = true)?;
                 shelf.empty(id)?;
             }
             written?;
@@ -278,7 +283,7 @@ impl Sender {
         ended.sort_by_cached_key(|(id, ..)| std::cmp::Reverse(catalog.versions.get(id).copied()));
         let mut forgotten = BTreeSet::new();
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
-            let waits = |node| {
+            let waits = |catalog: &Catalog, node| {
                 catalog
                     .progress(id, node)
                     .is_some_and(|it| matches!(it.stage, Stage::Receiving | Stage::NoRoom))
@@ -290,18 +295,24 @@ impl Sender {
                 {
                     catalog.write(id, Note::Manifest(manifest, Source::Lost)).await?;
                 }
+            } else if source == Source::Lost
+                && is_surely_delivered(catalog, id, &manifest).await?
+                && catalog.source(id) == Some(Source::Lost)
+            {
+                catalog.write(id, Note::Manifest(manifest, Source::Delivered)).await?;
             } else if place >= ENDED_FILES
                 && Some(id) != last
                 && !self
                     .files
                     .named(&manifest.kind, &manifest.name)
                     .any(|(_, it)| it.manifest.rank() < manifest.rank())
+                && (source != Source::Cancelled || self.cancellations.is_told(catalog, id, &manifest).await)
             {
                 forgotten.insert(id);
                 self.closed.remove(&id);
             } else if source == Source::Delivered
                 && !self.closed.contains(&id)
-                && catalog.recipients(&manifest.kind, &manifest.origin).any(waits)
+                && catalog.recipients(&manifest.kind, &manifest.origin).any(|node| waits(catalog, node))
             {
                 let written =
                     self.refused.write(catalog, &manifest.lane(), &Piece::End.key(id), Vec::new()).await?;
@@ -486,6 +497,15 @@ pub fn is_delivered(catalog: &Catalog, id: FileId, file: &Manifest) -> bool {
         && (catalog.knows_roles || catalog.addressees(file).filter(is_unretired).all(is_done))
         && catalog.recipients(&file.kind, &file.origin).filter(is_unretired).any(is_done)
         && catalog.awaited(file).filter(is_unretired).all(is_done)
+}
+
+/// The same for good, so the roles and the `to` must be those of now. So must the first note's epoch, which the node raises if it
+/// turns out to have lost a disk.
+async fn is_surely_delivered(catalog: &mut Catalog, id: FileId, file: &Manifest) -> Result<bool> {
+    Ok(is_delivered(catalog, id, file)
+        && catalog.read(id).await.is_some()
+        && catalog.refresh().await.map(|_| is_delivered(catalog, id, file))?
+        && !catalog.doubts_settings())
 }
 
 fn is_small(file: &Manifest) -> bool {

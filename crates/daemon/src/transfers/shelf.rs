@@ -110,7 +110,7 @@ impl Shelf {
 
     /// Changes a flag or the stage of a saved state in place, since taking and cancelling files is what frees a full disk.
     /// Returns whether there is one.
-    pub fn amend(&self, id: FileId, change: impl FnOnce(&mut Saved)) -> Result<bool> {
+    fn amend(&self, id: FileId, change: impl FnOnce(&mut Saved)) -> Result<bool> {
         let Some(mut saved) = self.has_state(id)?.then(|| self.state(id)).transpose()?.flatten() else {
             return Ok(false);
         };
@@ -119,6 +119,14 @@ impl Shelf {
         file.write_all_at(&checked(&saved), 0)?;
         file.sync_data()?;
         Ok(true)
+    }
+
+    pub fn amend_outgoing(&self, id: FileId, change: impl FnOnce(&mut Outgoing)) -> Result<bool> {
+        self.amend(id, |saved| {
+            if let Saved::Outgoing(file) = saved {
+                change(file)
+            }
+        })
     }
 
     pub fn amend_incoming(&self, id: FileId, change: impl FnOnce(&mut Incoming)) -> Result<bool> {

@@ -3,7 +3,7 @@
 
 n1 has 3,000 keys. n0 rewrites them behind a backlog, on 1 Mbit/s, and n1 wants them. A program on n1 reads all there is, and stores its token.
 Once the backlog has arrived, it goes on from that token.
-Expected: no record comes twice, as with `--control`, which has 1,000 keys.
+Expected: each value comes once, as with `--control`, which has 1,000 keys.
 """
 
 import os
@@ -37,6 +37,6 @@ second = [
 ]
 again = first.intersection(second)
 lab.verdict(
-    not again,
+    not again and sum(key.startswith("near/") for key, _ in [*first, *second]) == count,
     f"{len(first)} records came before the token and {len(second)} after it, of which {len(again)} came twice",
 )
