@@ -17,7 +17,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [long-missions](long-missions.md) | What grows in a year? | Its runs at rest were replaced by [boots](boots.md). |
 | [batches](batches.md) | How is a large batch whole or absent? | Early pieces go to the log under a mark. |
 | [history](history.md) | Which history is pruned first? | Large key types. The newest mission-critical records are spared. |
-| [slow-clocks](slow-clocks.md) | What becomes of a slow clock's write under a deleted prefix? | Keeping it as a conflict was built, and taken out. |
+| [slow-clocks](slow-clocks.md) | What becomes of a slow clock's write under a deleted prefix? | Its origin keeps it as a conflict. |
 | [superseded](superseded.md) | When does an old version go? | Once any teammate is past its successor. |
 | [level-with](level-with.md) | What can a read say of unheard teammates? | When it was last level with each. |
 | [backup](backup.md) | How is a running node copied? | From outside, up to the commit that `synced` names. |

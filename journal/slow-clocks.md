@@ -1,13 +1,5 @@
 # A slow clock under a deleted prefix
 
-**This design was taken out.** Its last form is 4be31134, and the bug is open. It came in as ac15e160, with the mends 71aa2ea3 and 1d57c262.
-
-- With 71aa2ea3, whose echoes are 5 to 10 bytes longer, three tests of the simulator failed that had passed before: a tail of retries reached its limit of 117 ms, and two meshes that their poses fill stalled.
-- A model's tests found three faults that 0.8.0 lacks. They were mended, but two corners stayed worse than 0.8.0, and the last mend had under 30 minutes of testing.
-- It still lost the write if the writer died first, or the deleter's clock fell as far behind.
-
-A next try should tell the clock in something rarer than an echo. The tests and scripts that the bugs' files name are in 4be31134.
-
 This adds to [prefixes.md](prefixes.md) and [conflicts.md](conflicts.md).
 
 ## The problem
@@ -26,7 +18,7 @@ A prefix's deletion removes by version alone, also what its node has never seen.
 
 ## What is built
 
-1. A frame's first echo has its sender's wall clock. A session needs an echo, so the clock comes before any deletion.
+1. Nodes tell their wall clocks before any deletion. At first each frame's first echo did that. [Now an item does](#taken-out-and-put-back).
 2. A node saves its *lag* behind each teammate, for each boot and each forward step of its clock. A boot that met nobody takes the next one's.
 3. A deletion's payload has the ends of the teammates' runs. What lies before those is earlier with any clocks.
 4. The origin copies any other value that its lag may make later, in the commit that removes it. The copy has the version just below the deletion's. A deletion takes a whole millisecond, so that none of its node's values has that.
@@ -48,13 +40,30 @@ A lag errs on the high side, since that costs only a needless conflict.
 
 ## What it costs
 
-- With the lag in the echo, seeds 7350397 and 7360038 of `--focus prefixes` refuse three time-sensitive writes each with air to spare, which they did not before. That is two of 700, and is not traced.
-- Five bytes in each frame with an echo, up to ten from a slow node, about ten in a prefix's deletion for each teammate that has written the type, and 64 small entries in the table.
+- With the clock and the lag in every echo, seeds 7350397 and 7360038 of `--focus prefixes` refuse three time-sensitive writes each with air to spare, which they did not before. That is two of 700, and is not traced.
+- In a team that deletes prefixes, seven bytes in each frame of a meeting's first 5 s, up to twelve from a slow node. Then about ten in a prefix's deletion for each teammate that has written the type, and 64 small entries in the table.
 - A program must write the key again to make the value current.
 - A full node refuses mission-critical writes for up to a second while it rescues, and may keep values that the deleter had as conflicts.
 - A barrier of about 30 bytes stays in each proxy run that has had copies for a deletion.
 - A value is kept as a conflict even if a third node has deleted or rewritten its key without its writer's knowing.
 - A deletion's version can be up to a millisecond later.
+
+## Taken out and put back
+
+The design came in as ac15e160, with the mends 71aa2ea3 and 1d57c262, and 4108bb29 took it out of 4be31134. Its echoes were 5 to 10 bytes longer in every team, and three tests of the simulator failed for that:
+a tail of retries reached its limit of 117 ms, and two meshes that their poses fill stalled. Two corners on full disks also delayed what 0.8.0 had done at once, by losing the value. Those stay, as costs.
+
+| where the clock is told | verdict |
+| --- | --- |
+| In the first echoes of each session | Not built. It changes the frames of every first meeting, which are the fullest. |
+| When a node with unheard values under a deleted prefix asks | Not built. The deletion would wait for an answer, and a carrier's lag would be lost. |
+| In an item, only in a team that has deleted a prefix | Built. A node tells once it has such a deletion or has been told itself, so carriers do too. It tells each new boot, and each change, in every frame until the two have been neighbours for 5 s. |
+| In the answer to a boot's hold, as it is | Added. With the item alone, 9 of the tests kept an earlier write as a needless conflict, since a boot from before the first deletion knew no lag. |
+
+That answer has the higher of the wall clock and the versions' clock, which a power cut puts up to 4 s ahead. So it counts if it is not ahead, or over 5 s ahead, and in that case only as the fastest clock.
+It now reads the wall clock at that moment, and not at the last commit. A team that deletes no prefix sends no byte more. The prefixes of files' notes do not count.
+
+A pipe carries no such item. So a team's very first deletion can outrun the clock there, for a writer that is less than 5 s slow.
 
 ## What is left
 

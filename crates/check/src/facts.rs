@@ -19,7 +19,7 @@ pub struct Facts {
 impl Facts {
     pub fn new(setup: Setup) -> Self {
         Self {
-            history: History::new(&setup.team),
+            history: History::new(&setup.team, setup.clocks_are_right),
             world: World::new(&setup.team, &setup.cast, &setup.routes),
             setup,
         }

@@ -449,7 +449,7 @@ impl Machine {
         let held = self.holdings(now).filter(|_| !self.has_had_disk_fault)?;
         let name = |it: &rille_check::Record| (it.id.kind, it.id.origin, it.key.clone(), it.payload.bytes);
         let needed: BTreeSet<_> = held.records.iter().chain(&held.conflicts).map(name).collect();
-        // A deletion does not remove a value with a later time.
+        // A deletion does not remove a value with a later time, or one that is rescued just below it.
         let may_be_hidden = |record: &rille_check::Record| {
             let time = |it: &rille_check::Record| rille_types::Version::from(it.version).time();
             let mut deletions = held.records.iter().filter(|it| it.payload == Digest::DELETION);

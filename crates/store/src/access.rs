@@ -160,6 +160,7 @@ impl Store {
         self.ceiling.begin_commit(&mut self.log, self.now, self.versions.at(wall_ms));
         self.renew_limits();
         self.begin_hold_commit();
+        self.save_lags();
         self.values.begin_commit();
         self.early.begin_commit();
         self.log.begin_commit(wall_ms)

@@ -30,6 +30,16 @@ pub struct Content {
     pub payload: Payload,
 }
 
+impl Content {
+    /// That of its payload. A tombstone's is no part of it, since a copy may lack that.
+    pub(crate) fn checksum(&self) -> crate::table::Checksum {
+        match rille_wire::key::deleted_key(&self.key) {
+            Some(_) => Payload::plain(Bytes::new()).checksum(),
+            None => self.payload.checksum(),
+        }
+    }
+}
+
 /// The key under which a teammate's time-sensitive `all` record is logged. Its version may not tell it from the next.
 pub fn numbered_key(key: &str, seq: u64) -> String {
     format!("{key}\0{seq}")

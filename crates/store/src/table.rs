@@ -103,6 +103,8 @@ pub const EARLY: u8 = b'_';
 pub const REPLACED: u8 = b'r';
 /// Run number and start: the end of a superseded record that is yet to be voided, or of a value's second copy.
 pub const STALE: u8 = b'S';
+/// A number: a stretch of the wall clock, with its [lags](super::values) behind teammates' clocks.
+pub const STRETCH: u8 = b'-';
 /// Run number and start: the place of a copy whose room is a [loan](super::room::loans).
 pub const LOAN: u8 = b'+';
 /// Run number and start of a `latest` delta: its place, and that of its base.

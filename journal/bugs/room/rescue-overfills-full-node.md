@@ -9,5 +9,3 @@
 **Fix.** The sweep waits while only the log's reserve is left. Open (`--findings`): mission-critical writes are refused for up to a second.
 
 **Test.** `tests/bugs/fixed/rescue-overfills-full-node.py`.
-
-**Since then** [the design was taken out](../../slow-clocks.md), with its tests. The loss that it was to cure is open: `tests/bugs/open/prefix-deletion-removes-later-writes-of-slow-clock.py`.

@@ -9,5 +9,3 @@
 **Fix.** It goes on removing what needs no rescue, and returns to that value once there is room. Open (`--two`): a teammate's next deletion of a prefix waits for that sweep, though it would free the room. 0.8.0 freed it, and lost the value.
 
 **Test.** `tests/bugs/fixed/stalled-rescue-keeps-deleted-prefix.py`.
-
-**Since then** [the design was taken out](../../slow-clocks.md), with its tests. The loss that it was to cure is open: `tests/bugs/open/prefix-deletion-removes-later-writes-of-slow-clock.py`.

@@ -14,5 +14,3 @@ None yet. A holder could rescue too if each boot's lags travelled with its runs.
 
 ## Test
 `later_writes_are_kept_though_their_writer_never_hears_of_the_deletion` in `crates/core/tests/calls/slow_clocks.rs`, which is expected to fail.
-
-**Since then** [the design was taken out](../../slow-clocks.md), with its tests. The loss that it was to cure is open: `tests/bugs/open/prefix-deletion-removes-later-writes-of-slow-clock.py`.

@@ -17,5 +17,3 @@ Five bytes in each frame with an echo. A prefix's deletion has a short payload.
 
 ## Test
 `crates/core/tests/calls/slow_clocks.rs`, and `tests/bugs/fixed/prefix-deletion-removes-later-writes-of-slow-clock.py`.
-
-**Since then** [the design was taken out](../../slow-clocks.md), with its tests. The loss that it was to cure is open: `tests/bugs/open/prefix-deletion-removes-later-writes-of-slow-clock.py`.

@@ -9,5 +9,3 @@
 **Fix.** A barrier precedes the copies in each proxy run, and entering waits there for the deletion. It keeps about 30 bytes.
 
 **Test.** `tests/bugs/fixed/rescued-value-undoes-later-deletion.py`.
-
-**Since then** [the design was taken out](../../slow-clocks.md), with its tests. The loss that it was to cure is open: `tests/bugs/open/prefix-deletion-removes-later-writes-of-slow-clock.py`.

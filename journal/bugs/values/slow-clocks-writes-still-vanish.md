@@ -9,5 +9,3 @@
 **Fix.** An echo tells its sender's lag, a later comparison never lowers a lag, and a clock that is behind its own earlier readings has every unheard value rescued. That costs up to five more bytes in a slow node's echo. Open (`--deleter-sleeps`): a deleter that has fallen as far behind.
 
 **Test.** `tests/bugs/fixed/slow-clocks-writes-still-vanish.py`.
-
-**Since then** [the design was taken out](../../slow-clocks.md), with its tests. The loss that it was to cure is open: `tests/bugs/open/prefix-deletion-removes-later-writes-of-slow-clock.py`.

@@ -94,8 +94,10 @@ impl Standings {
                 peer.ask_at = cx.now + REPLY_TIME;
             }
             peer.question.take_if(|boot| {
-                draft
-                    .push(&Item::Value(ValueItem::Answer { node, answer: cx.store.answer_hold(node, *boot) }))
+                draft.push(&Item::Value(ValueItem::Answer {
+                    node,
+                    answer: cx.store.answer_hold(cx.now, node, *boot),
+                }))
             });
         }
     }

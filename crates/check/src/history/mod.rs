@@ -17,6 +17,7 @@ use rille_types::{BootId, NodeId, NodeSet, Policy, Team, Time, TypeId};
 use rustc_hash::FxHashMap;
 pub use stream::{Entry, Rank, Run, Stream, Write};
 
+use crate::promises::p4_prefixes;
 use crate::{Digest, Phase, Record, RecordId};
 
 /// How many versions an epoch has. Those of later epochs belong to a team that has had a disk fault.
@@ -76,6 +77,7 @@ pub struct History {
     /// The same when it last started.
     lives_at_start: Vec<u32>,
     founders: usize,
+    clocks_are_right: bool,
     /// The life in which each boot began. Damage starts a new life in the middle of a boot.
     boots: FxHashMap<(NodeId, BootId), u32>,
     /// Further identities of `latest` values, each with the first identity and its own version.
@@ -84,7 +86,7 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(team: &Team) -> Self {
+    pub fn new(team: &Team, clocks_are_right: bool) -> Self {
         let stream = |origin| team.type_ids().map(move |kind| Stream { origin, kind, runs: Vec::new() });
         let streams: Vec<_> = team.everyone().iter().flat_map(stream).collect();
         Self {
@@ -101,6 +103,7 @@ impl History {
             lives: vec![0; team.nodes.len()],
             lives_at_start: vec![0; team.nodes.len()],
             founders: team.founders().len(),
+            clocks_are_right,
             boots: FxHashMap::default(),
             copies: FxHashMap::default(),
             conditions: Conditions::default(),
@@ -309,11 +312,13 @@ impl History {
             .ok_or("no application wrote it, or its write was refused")?;
         // Without a receipt, what was seen first may have been the copy.
         let least = if entry.write.saved() == Time::NEVER { record.version } else { u64::MAX };
-        if !self.may_copy(id, entry.write.version.min(least), record.version) {
+        let is_rescued = record.version > entry.write.version && self.may_be_rescued(record);
+        if !is_rescued && !self.may_copy(id, entry.write.version.min(least), record.version) {
             return Err("no application wrote it under that identity, and it cannot be a copy");
         }
         let was_sent = !NodeSet::of(id.origin).covers(entry.write.given);
-        let is_raised = record.version > entry.write.version && entry.write.saved() != Time::NEVER;
+        let is_raised =
+            !is_rescued && record.version > entry.write.version && entry.write.saved() != Time::NEVER;
         // After a false alarm, only values that were held back are written again.
         let was_held_if_raised = self.is_urgent[id.kind.index()] || self.life(id.origin) == 0;
         let first = RecordId { boot: stream.runs[entry.run].boot, seq: entry.write.seq, ..id };
@@ -330,6 +335,17 @@ impl History {
     fn may_copy(&self, id: RecordId, written: u64, copied: u64) -> bool {
         self.policies[id.kind.index()] == Policy::Latest
             && (copied == written || copied > written && self.may_change_epoch(id.origin))
+    }
+
+    /// With wrong clocks, an origin may raise a value to the last version of a millisecond, just below a teammate's deletion of its prefix.
+    fn may_be_rescued(&self, Record { id, key, version, payload }: &Record) -> bool {
+        let is_over = |slot: &Slot| {
+            slot.kind == id.kind && slot.origin != id.origin && p4_prefixes::is_over(&slot.key, key)
+        };
+        !self.clocks_are_right
+            && (version + 1).is_multiple_of(rille_types::VERSIONS_PER_MS)
+            && *payload != Digest::DELETION
+            && self.prefix_slots.iter().any(|slot| is_over(&self.slots[*slot]))
     }
 
     /// Whether some node has had cause to start an epoch.

@@ -25,6 +25,7 @@ mod tidy;
 mod transmit;
 mod values;
 mod waits;
+mod wall_clocks;
 mod wants;
 mod write;
 
@@ -123,6 +124,7 @@ pub struct Node {
     commits: Commits,
     waits: Waits,
     prompts: Prompts,
+    wall_clocks: wall_clocks::WallClocks,
     wants: wants::OpenWants,
     outbox: Outbox,
     tidying: Tidying,
@@ -201,6 +203,7 @@ impl Node {
             commits: Commits::default(),
             waits: Waits::default(),
             prompts: Prompts::new(now),
+            wall_clocks: Default::default(),
             wants: wants::OpenWants::new(now),
             outbox: Outbox::new(&outlets),
             tidying: Tidying::default(),

@@ -99,6 +99,7 @@ impl Node {
         let echo = echo.filter(|echo| !(echo.greeting.is_new && self.have_met().contains(from)));
         let rate = self.radios[radio].scheduler.medium.rate_from(&self.links[radio], from);
         let heard = Heard { from, arrived, rate, bytes: size, preamble, items };
+        let is_steady = self.links.neighbours.contains(from) && preamble.hears.contains(me);
         let arrival = self.links.receive((now, arrived), radio, envelope, preamble, echo, size);
         // Without broadcast, a node that does not hear this one asks only while it has a record for it.
         let is_question = !self.links[radio].intervals.broadcast
@@ -107,6 +108,7 @@ impl Node {
             Arrival::Fresh { first, wait } => (first, wait),
             Arrival::Stranger => {
                 tracing::trace!(from = from.0, stamp = envelope.stamp.0, "stranger");
+                self.wall_clocks.meet(from);
                 self.radios[radio].scheduler.hear(now, &self.links[radio], &heard, None);
                 if is_question
                     || items.iter().any(|item| matches!(item, Item::Part(part) if part.relayed.is_none()))
@@ -129,9 +131,11 @@ impl Node {
         self.radios[radio].scheduler.hear(now, &self.links[radio], &heard, Some(wait));
         self.follow_measurements(now, radio, from);
         if first {
+            self.wall_clocks.meet(from);
             self.urgent.new_session(from);
             self.store.note_running(from, envelope.boot);
         }
+        self.wall_clocks.hear(now, from, is_steady && !first);
         let (bulk, cx) = self.bulk_on(now, radio);
         if first {
             bulk.new_session(&cx, from);
@@ -151,6 +155,7 @@ impl Node {
                 }
                 Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),
                 &Item::Sighting(sighting) => self.radios[radio].sightings.hear(sighting),
+                &Item::WallClock(clock) => self.store.values.lags.hear(arrived, from, clock),
                 Item::Feedback(_)
                 | Item::Parity(_)
                 | Item::Schedule(_)

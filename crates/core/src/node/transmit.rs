@@ -178,6 +178,7 @@ impl Node {
         // A frame with one addressee holds one echo at most, which is cheap enough to send each time.
         let echo_gap = if grant.to.is_some() { Duration::ZERO } else { self.greeting_gap(now, radio) };
         let is_racing = self.urgent.is_racing(now, &self.links[radio]);
+        self.fill_wall_clock(now, radio, grant.audience, draft);
         self.links[radio].fill(now, grant.audience, echo_gap, is_racing, draft, |node, boot| {
             self.urgent.hold.greeting(&self.store, node, boot)
         });

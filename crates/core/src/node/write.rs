@@ -277,11 +277,9 @@ impl Node {
                 self.schema[kind].name
             )));
         }
-        self.wait_or_admit(
-            now,
-            wall_ms,
-            Batch::new(&self.schema.team, vec![Write { key: tombstone_key(key), ..write }]),
-        )
+        let key = tombstone_key(key);
+        let payload = prefix_of(&key).map(|_| self.store.heard_of(kind)).unwrap_or_default();
+        self.wait_or_admit(now, wall_ms, Batch::new(&self.schema.team, vec![Write { key, payload, ..write }]))
     }
 
     /// Refuses records that this node cannot store at present.

@@ -49,6 +49,7 @@ mod retirement;
 mod revisions;
 mod roles;
 mod sleeps;
+mod slow_clocks;
 mod starts;
 mod status;
 mod subscribers;

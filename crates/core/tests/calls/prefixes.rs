@@ -10,7 +10,8 @@ use crate::waits::backlog;
 
 /// Returns once the deletion is saved.
 pub fn delete_prefix(team: &mut Script, node: usize, prefix: &str) -> Receipt {
-    let call = team.nodes[node].delete_prefix(team.now, team.wall_ms, LATEST, prefix, 0).unwrap();
+    let wall_ms = team.wall_of(node);
+    let call = team.nodes[node].delete_prefix(team.now, wall_ms, LATEST, prefix, 0).unwrap();
     team.receipts(node, call).remove(0)
 }
 

@@ -45,6 +45,10 @@ pub struct Script {
     pub stuck_disks: Vec<usize>,
     /// What the wall clocks show. They stand still unless a test moves them.
     pub wall_ms: u64,
+    /// If so, they move with the time.
+    pub clocks_run: bool,
+    /// By how much some nodes' wall clocks are behind that.
+    pub lags_ms: BTreeMap<usize, u64>,
     commits: Vec<Option<Commit>>,
     boots: u64,
     /// The names of the clocks that have started again.
@@ -81,6 +85,8 @@ impl Script {
             slow_commits: false,
             stuck_disks: Vec::new(),
             wall_ms: 1,
+            clocks_run: false,
+            lags_ms: BTreeMap::new(),
             commits: (0..size).map(|_| None).collect(),
             boots: 0,
             clocks: BTreeMap::new(),
@@ -222,9 +228,14 @@ impl Script {
         self.run(10);
     }
 
+    pub fn wall_of(&self, node: usize) -> u64 {
+        self.wall_ms - self.lags_ms.get(&node).unwrap_or(&0)
+    }
+
     /// Each node sends what is due, and makes one commit.
     pub fn step(&mut self) {
         self.now += STEP;
+        self.wall_ms += u64::from(self.clocks_run) * STEP.as_millis() as u64;
         for from in 0..self.nodes.len() {
             while let Some(transmit) = self.nodes[from].poll_frame(self.now) {
                 if !passes(&self.team, &transmit) {
@@ -241,16 +252,17 @@ impl Script {
             if self.stuck_disks.contains(&from) {
                 continue;
             }
+            let wall_ms = self.wall_of(from);
             let node = &mut self.nodes[from];
             let running = &mut self.commits[from];
             if !self.slow_commits {
-                *running = node.poll_commit(self.now, self.wall_ms);
+                *running = node.poll_commit(self.now, wall_ms);
             }
             if let Some(commit) = running.take() {
                 node.handle_commit(self.now, commit.run()).unwrap();
             }
             if self.slow_commits {
-                *running = node.poll_commit(self.now, self.wall_ms);
+                *running = node.poll_commit(self.now, wall_ms);
             }
             self.notices[from].extend(std::iter::from_fn(|| node.poll_notice()));
         }
@@ -297,7 +309,8 @@ impl Script {
             payload: payload.to_vec().into(),
             after: 0,
         };
-        self.nodes[node].write(self.now, self.wall_ms, records.iter().map(write).collect())
+        let wall_ms = self.wall_of(node);
+        self.nodes[node].write(self.now, wall_ms, records.iter().map(write).collect())
     }
 
     /// Returns once the records are saved.
@@ -360,10 +373,17 @@ impl Script {
 
     /// Gives a node a write that is just too large for the room that is left of its [`BUDGET`].
     pub fn run_out_of_room(&mut self, node: usize) {
+        self.run_out_of_room_by(node, 0);
+    }
+
+    /// The same for a write that is larger by so many bytes.
+    pub fn run_out_of_room_by(&mut self, node: usize, bytes: usize) {
         let mut write = |size| self.call_write(node, NONE, &[("", &vec![1; size])]);
         let why = write(4 << 20).unwrap_err().to_string();
         // It is refused, unless it waits for what readers have been left.
-        write(why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap()).ok();
+        let room: usize =
+            why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap();
+        write(room + bytes).ok();
     }
 
     /// Has a node prune all that it may.

@@ -76,14 +76,19 @@ impl Store {
     /// Notes the place of an own value that gives way to its copy, and forgets that when the copy gives way in turn.
     pub(super) fn note_original(&mut self, key: &str, loser: Current, winner: Current) {
         if loser.version.is_misranked(winner.version) {
-            let entry = self.original_entry(key, loser);
-            table::save(&mut self.log, &entry, &loser);
+            self.save_original(key, loser, loser);
         } else if self.original(key, loser) != loser {
             self.log.delete(&self.original_entry(key, loser));
         }
     }
 
-    /// The coarse value of which an own one is a copy, or else itself. Only its place shows which of this node's disks wrote it.
+    /// Notes the `original` of the copies that have the refined version of `copy`.
+    pub(super) fn save_original(&mut self, key: &str, copy: Current, original: Current) {
+        let entry = self.original_entry(key, copy);
+        table::save(&mut self.log, &entry, &original);
+    }
+
+    /// The coarse or [rescued](super::rescue) value of which an own one is a copy, or else itself. Only its place shows which of this node's disks wrote it.
     pub fn original(&self, key: &str, value: Current) -> Current {
         let is_copy = self[value.run].ancestry == Ancestry::Proxy;
         is_copy.then(|| table::load(&self.log, &self.original_entry(key, value))).flatten().unwrap_or(value)

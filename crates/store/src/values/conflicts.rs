@@ -6,9 +6,10 @@
 //!
 //! Invariants:
 //! - A write's time is above every time that its node has of the key, whatever the epochs. So one that has seen both ends the conflict.
-//! - A tombstone *hides* all that is below it, and *removes* only what is also earlier, or of its own origin. So does a deleted prefix.
+//! - A tombstone *hides* all that is below it, and *removes* only what is also earlier, or of its own origin. So does a deleted prefix,
+//!   but for a value that is [rescued](super::rescue) from it. That counts as later.
 
-use rille_types::{NodeId, TypeId, Version};
+use rille_types::{NodeId, TypeId, VERSIONS_PER_MS, Version};
 use rille_wire::Scope;
 use rille_wire::key::prefix_of;
 
@@ -22,6 +23,7 @@ pub struct Rank {
     pub version: Version,
     pub origin: NodeId,
     pub is_tombstone: bool,
+    pub is_prefix: bool,
 }
 
 impl Rank {
@@ -37,7 +39,18 @@ impl Rank {
 
     /// Whether it also leaves no doubt that the `other` came first.
     pub(super) fn removes(self, other: Self) -> bool {
-        self.hides(other) && self.may_follow(other.version, other.origin)
+        self.hides(other) && self.may_follow(other.version, other.origin) && !self.spares(other)
+    }
+
+    /// If this is the deletion of a prefix, the version of the teammates' values that are rescued from it. It is the last of a millisecond.
+    pub(super) fn rescued_version(self) -> Option<Version> {
+        let number = self.version.number();
+        (self.is_prefix && !self.version.is_coarse() && number.is_multiple_of(VERSIONS_PER_MS))
+            .then(|| number.saturating_sub(1).into())
+    }
+
+    pub(super) fn spares(self, other: Self) -> bool {
+        self.rescued_version() == Some(other.version) && !other.is_tombstone && other.origin != self.origin
     }
 
     pub(super) fn may_follow(self, version: Version, origin: NodeId) -> bool {
@@ -51,7 +64,7 @@ pub fn conflict_among<T>(writes: impl Iterator<Item = T> + Clone, rank: impl Fn(
     let winner = ranks().max_by_key(|rank| rank.order())?;
     // An origin's later writes beat its earlier ones with any clocks.
     let is_conflict = |it: Rank| {
-        it.version.time() > winner.version.time()
+        (it.version.time() > winner.version.time() || winner.spares(it))
             && !ranks().any(|other| other.origin == it.origin && other.order() > it.order())
     };
     let conflicts = writes.clone().filter(|write| is_conflict(rank(write)));
@@ -62,7 +75,12 @@ impl Store {
     /// That of the entry of a record's `key`.
     pub(super) fn rank_of(&self, key: &str, entry: Current) -> Rank {
         let (version, origin) = self.rank(entry);
-        Rank { version, origin, is_tombstone: deleted_key(key).is_some() }
+        Rank {
+            version,
+            origin,
+            is_tombstone: deleted_key(key).is_some(),
+            is_prefix: prefix_of(key).is_some(),
+        }
     }
 
     /// The keys of a bulk type that have a conflict in the table.

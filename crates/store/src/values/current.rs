@@ -91,8 +91,12 @@ impl Store {
     ) -> bool {
         let Some(key) = self.key_named(key) else { return false };
         let value = self.current(kind, key, origin).filter(|it| !is_tombstone && it.version >= version);
+        // The origin may yet rescue a value from a teammate's deletion of a prefix. If not, it asks about that.
+        let stands_in = |it: &Current| {
+            it.version > version && (self.rank(*it).1 == origin || self.key_deleted_by(kind, key, *it) == key)
+        };
         let tombstone =
-            self.tombstone_over(kind, key, origin, version).filter(|it| is_tombstone || it.version > version);
+            self.tombstone_over(kind, key, origin, version).filter(|it| is_tombstone || stands_in(it));
         value.into_iter().chain(tombstone).any(|it| self.is_intact(it))
     }
 

@@ -11,6 +11,7 @@ use std::ops::Range;
 use rille_log::RunNo;
 use rille_wire::RunName;
 
+use super::lags::Lags;
 use super::tombstone::plain_key;
 use crate::record::is_obsolete;
 use crate::table::{self, Current};
@@ -29,6 +30,7 @@ pub(super) struct Damage {
 impl Store {
     /// Checks the table's values against the runs, and works out the digests and the tops.
     pub(crate) fn load_values(&mut self) {
+        self.values.lags = Lags::load(&self.log);
         if self.log.opened_damaged() {
             // Every record is entered again, and one that was superseded may then be current.
             [table::REPLACED, table::STALE]

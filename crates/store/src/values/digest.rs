@@ -150,7 +150,7 @@ impl Store {
             if let Some(content) =
                 self.fetch(value).filter(|_| self.current(kind, &key, origin) == Some(value))
             {
-                self.set_current(kind, &key, origin, Some((value, content.payload.checksum())));
+                self.set_current(kind, &key, origin, Some((value, content.checksum())));
             }
         }
     }

@@ -46,6 +46,7 @@ impl Store {
                 break;
             }
             let end = match step {
+                Step::Record { content, .. } if self.is_closed_barrier(self[no].name.kind, &content) => break,
                 Step::Record { content, end } if is_obsolete(&content.key) => end,
                 Step::Record { content, end }
                     if !self.is_of_deleted_prefix(
@@ -159,11 +160,13 @@ impl Store {
             self.fall_behind();
         }
         if let Some(tombstone) = deleter {
+            self.remove_older_own(key, new, again);
+            self.rescue(key, new);
             return self.give_way(key, new, tombstone, again);
         }
         let order = old.map(|old| (old, self.compare(content, old)));
         if order.is_none_or(|(_, order)| order.is_none_or(Ordering::is_gt)) {
-            self.set_current(kind, key, origin, Some((new, content.payload.checksum())));
+            self.set_current(kind, key, origin, Some((new, content.checksum())));
         }
         match order {
             Some((old, Some(Ordering::Greater))) => self.give_way(key, old, new, again),
@@ -174,8 +177,10 @@ impl Store {
             _ => {}
         }
         if prefix_of(key).is_some() {
-            // It may remove the values that wait for room.
-            self.values.put_off.extend(self.unentered(kind).collect::<Vec<_>>());
+            // It may remove the values that wait for room, and open barriers.
+            let proxies = self.runs_of(kind).filter(|(_, run)| run.ancestry == Ancestry::Proxy);
+            let barred = proxies.filter(|(_, run)| run.applied < run.durable()).map(|(no, _)| no);
+            self.values.put_off.extend(self.unentered(kind).chain(barred).collect::<Vec<_>>());
         }
         if let Some(deleted) = deleted_key(key) {
             if origin != self.me {
@@ -210,7 +215,7 @@ impl Store {
     /// How a record ranks against a value of its key and origin. `None` if damage hides that.
     fn compare(&mut self, content: &Content, value: Current) -> Option<Ordering> {
         let order = Version::from(content.version).cmp(&value.version);
-        if order.is_ne() {
+        if order.is_ne() || prefix_of(&content.key).is_some() {
             return Some(order);
         } else if let Some(old) = self.fetch(value) {
             return Some(content.payload.cmp(&old.payload));
@@ -219,7 +224,7 @@ impl Store {
         let RunName { kind, origin, .. } = self[value.run].name;
         let mut entries = table::checked_values(&self.log, self.type_prefix(kind), &content.key);
         let (.., (_, checksum)) = entries.find(|(key, of, _)| (*key, *of) == (&content.key, origin))?;
-        (self.is_intact(value) && checksum == content.payload.checksum()).then_some(Ordering::Equal)
+        (self.is_intact(value) && checksum == content.checksum()).then_some(Ordering::Equal)
     }
 
     /// Looks for a write of this disk that loses to one from another disk of its node, which takes a silent restore or
@@ -299,6 +304,7 @@ impl Store {
 
     pub(super) fn append_to_proxy_of(&mut self, kind: TypeId, origin: NodeId, content: &Content) -> Current {
         let no = self.proxy_run(kind, origin);
+        self.append_barrier(no, content);
         let start = self[no].end;
         self.append(no, content);
         Current { version: content.version.into(), run: no, start, end: self[no].end }

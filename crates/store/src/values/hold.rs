@@ -16,7 +16,7 @@ mod fresh;
 use std::collections::BTreeMap;
 
 use rille_log::{Log, RunNo};
-use rille_types::{BootId, NodeId, NodeSet, TypeId};
+use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 use rille_wire::{Answer, Greeting, MAX_VERSION, RunName, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -234,7 +234,7 @@ impl Store {
         self.hold.as_ref().filter(asks).map(|hold| hold.first_boot.filter(|boot| *boot != self.boot))
     }
 
-    pub fn answer_hold(&self, asker: NodeId, boot: Option<BootId>) -> Answer {
+    pub fn answer_hold(&self, now: Time, asker: NodeId, boot: Option<BootId>) -> Answer {
         let kinds = self.schema.ids().filter(|kind| self.schema.is_bulk_latest(*kind));
         let spans = kinds.filter_map(|kind| self.first_span(RunName { kind, origin: asker, boot: boot? }));
         let mut places: Vec<_> = spans.map(|(no, span)| (no, span.start)).collect();
@@ -244,9 +244,10 @@ impl Store {
             places.extend(self[no].children.iter().filter(follows).map(|child| (*child, 0)));
             Some((no, start))
         });
+        let wall_ms = self.values.lags.clock(now).map_or(self.wall_ms, |clock| clock.wall_ms);
         Answer {
             top: self.versions.top(asker),
-            clock: self.clock.top().max(self.versions.at(self.wall_ms)),
+            clock: self.clock.top().max(self.versions.at(wall_ms)),
             knows_boot: descendants.any(|(no, start)| self[no].top() > start),
             is_behind: self.lacks_past(),
         }

@@ -16,7 +16,9 @@ pub mod digest;
 mod ended;
 pub(super) mod enter;
 pub(super) mod hold;
+mod lags;
 mod prefixes;
+mod rescue;
 pub(super) mod stale;
 mod steps;
 pub mod tombstone;
@@ -32,6 +34,7 @@ use self::contested::Contested;
 pub use self::current::Keyed;
 use self::damage::Damage;
 use self::digest::Digests;
+use self::lags::Lags;
 use self::prefixes::DeletedPrefixes;
 pub use self::steps::EntryBudget;
 
@@ -46,6 +49,9 @@ pub struct ValueTable {
     damage: Damage,
     refined: RefinedCopies,
     overtaken: u64,
+    pub lags: Lags,
+    /// The proxy run that has got a [barrier](rescue) last, and the deletion of that.
+    last_barrier: Option<(RunNo, crate::Current)>,
 }
 
 impl ValueTable {
@@ -58,6 +64,8 @@ impl ValueTable {
             damage: Damage::default(),
             refined: RefinedCopies::default(),
             overtaken: 0,
+            lags: Lags::default(),
+            last_barrier: None,
         }
     }
 
@@ -71,7 +79,7 @@ impl ValueTable {
         // Steps take turns with commits, so that no commit has to save many steps' entries.
         self.contested.wants_commit()
             || !self.put_off.is_empty()
-            || self.prefixes.iter().any(DeletedPrefixes::is_sweeping)
+            || self.prefixes.iter().any(DeletedPrefixes::can_go_on)
     }
 
     pub(super) fn begin_commit(&mut self) {

@@ -30,6 +30,8 @@ pub(super) struct DeletedPrefixes {
     index: BTreeMap<Box<str>, (String, BTreeMap<NodeId, Current>)>,
     /// The prefixes that are being swept, each with the key from which that goes on.
     sweeps: BTreeMap<Box<str>, String>,
+    /// For each prefix, the first key that its sweep has left for want of room to [rescue](super::rescue) it, and the room that this takes.
+    stalled: BTreeMap<Box<str>, (String, u64)>,
     /// The keys that have a conflict only because of these deletions.
     pub(super) conflicts: BTreeSet<Box<str>>,
 }
@@ -44,10 +46,15 @@ impl DeletedPrefixes {
         if deletions.is_empty() {
             self.index.remove(prefix);
         }
+        self.stalled.remove(prefix);
         self.sweeps.insert(prefix.into(), prefix.into());
     }
 
-    pub(super) fn is_sweeping(&self) -> bool {
+    fn is_sweeping(&self) -> bool {
+        self.can_go_on() || !self.stalled.is_empty()
+    }
+
+    pub(super) fn can_go_on(&self) -> bool {
         !self.sweeps.is_empty()
     }
 
@@ -117,6 +124,10 @@ impl Store {
         self.entries(kind, prefix).take_while(move |(key, ..)| key.starts_with(prefix))
     }
 
+    pub(super) fn has_deleted_prefixes(&self, kind: TypeId) -> bool {
+        !self.prefixes(kind).index.is_empty()
+    }
+
     /// Whether the deletion of a prefix frees room, or repeats one that may have.
     pub fn has_any_under(&self, kind: TypeId, prefix: &str) -> bool {
         self.entries_under(kind, prefix).next().is_some() || self.prefix_deletion(kind, prefix).is_some()
@@ -130,6 +141,11 @@ impl Store {
     /// Goes on with a type's sweeps, as far as `budget` goes. Returns the values that this node must write again.
     pub fn sweep(&mut self, kind: TypeId, budget: &mut EntryBudget) -> Vec<Content> {
         let mut again = Vec::new();
+        let room = self.room_to_rescue();
+        let DeletedPrefixes { sweeps, stalled, .. } = &mut self.values.prefixes[kind.index()];
+        sweeps.extend(
+            stalled.extract_if(.., |_, (_, bytes)| *bytes < room).map(|(prefix, (key, _))| (prefix, key)),
+        );
         while let Some((prefix, from)) = self.values.prefixes[kind.index()].sweeps.pop_first() {
             let (mut entries, mut next) = (Vec::new(), None);
             let mut last = None;
@@ -143,9 +159,17 @@ impl Store {
                 entries.extend((!self.follows_prefixes(kind, key, entry)).then(|| (key.to_owned(), entry)));
             }
             // What this step removes of the prefix's own deletions does not make it begin anew.
-            entries.into_iter().for_each(|(key, entry)| self.sweep_entry(kind, &key, entry, &mut again));
-            let sweeps = &mut self.values.prefixes[kind.index()].sweeps;
+            let mut unswept = self.values.prefixes[kind.index()].stalled.remove(&prefix);
+            for (key, entry) in entries {
+                // What follows may free the room. Rescues keep their order, or they would take it.
+                let must_follow = unswept.is_some() && self.rescued_version(&key, entry).is_some();
+                if must_follow || !self.sweep_entry(kind, &key, entry, &mut again) {
+                    unswept.get_or_insert((plain_key(&key).to_owned(), self.bytes_to_rescue(&key, entry)));
+                }
+            }
+            let DeletedPrefixes { sweeps, stalled, .. } = &mut self.values.prefixes[kind.index()];
             sweeps.remove(&prefix);
+            stalled.extend(unswept.map(|unswept| (prefix.clone(), unswept)));
             if let Some(next) = next {
                 sweeps.insert(prefix, next);
                 break;
@@ -161,15 +185,21 @@ impl Store {
             && self.deletions_over(kind, key).all(|(_, deletion)| follows(deletion.version))
     }
 
-    fn sweep_entry(&mut self, kind: TypeId, key: &str, entry: Current, again: &mut Vec<Content>) {
+    /// Returns false if the entry must wait for room.
+    fn sweep_entry(&mut self, kind: TypeId, key: &str, entry: Current, again: &mut Vec<Content>) -> bool {
         let origin = self.rank(entry).1;
         // A read that has found damage may have changed the table.
         if self.current(kind, key, origin) != Some(entry) {
-            return;
+            return true;
         } else if let Some(deleter) = self.prefix_deleter(kind, (key, entry)) {
+            if self.lacks_room_to_rescue(key, entry) {
+                return false;
+            }
+            self.rescue(key, entry);
             self.set_current(kind, key, origin, None);
             self.forget_unused_key(plain_key(key));
-            return self.give_way(key, entry, deleter, again);
+            self.give_way(key, entry, deleter, again);
+            return true;
         }
         self.review_prefix_conflict(kind, key);
         if self.hold.is_none()
@@ -177,6 +207,7 @@ impl Store {
         {
             self.refined_copy(entry);
         }
+        true
     }
 
     /// Whether a teammate's deletion of a prefix, or one of another boot, must wait before it is entered. It could remove a held
@@ -188,17 +219,21 @@ impl Store {
         again: &mut Vec<Content>,
     ) -> bool {
         let kind = self[no].name.kind;
-        if self[no].name.origin != self.me && self.has_held_writes(kind) {
+        if self[no].name.origin != self.me && (self.has_held_writes(kind) || self.is_unfit_to_rescue(kind)) {
             return true;
         }
         again.extend(self.sweep(kind, budget));
-        self.values.put_off.extend(self.is_sweeping(kind).then_some(no));
+        if self.prefixes(kind).can_go_on() {
+            self.values.put_off.insert(no);
+        } else if self.is_sweeping(kind) {
+            self.wait_for_room(no);
+        }
         self.is_sweeping(kind)
     }
 
     /// Whether the table has a neighbour's deletion of a prefix, or one that removes it.
     pub fn has_prefix_deletion(&self, kind: TypeId, prefix: &str, origin: NodeId, version: Version) -> bool {
-        let theirs = Rank { version, origin, is_tombstone: true };
+        let theirs = Rank { version, origin, is_tombstone: true, is_prefix: true };
         let mut ours = self.prefixes(kind).over(prefix).map(|(key, it)| self.rank_of(key, it));
         ours.any(|it| (it.version, it.origin) == (version, origin) || it.removes(theirs))
     }

@@ -12,6 +12,7 @@ use rille_types::{NodeId, TypeId, Version};
 pub use rille_wire::key::{deleted_key, plain_key, tombstone_key};
 use rille_wire::{Listed, Scope};
 
+use super::conflicts::Rank;
 use super::tree::{Coverage, ids_in, ids_of_key, is_tombstone, origin_of};
 use crate::Store;
 use crate::deltas::payload::Payload;
@@ -52,6 +53,12 @@ impl Store {
             deleted_key(key).is_some()
                 && it.version >= version
                 && self.rank_of(key, it).may_follow(version, origin)
+                && !self.rank_of(key, it).spares(Rank {
+                    version,
+                    origin,
+                    is_tombstone: false,
+                    is_prefix: false,
+                })
         };
         self.entries_over(kind, key).filter(is_over).map(|(_, it)| it).max_by_key(|it| self.rank(*it))
     }

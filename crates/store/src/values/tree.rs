@@ -92,7 +92,7 @@ pub fn origin_of(id: u64) -> NodeId {
 }
 
 fn rank_of(id: u64, version: Version) -> Rank {
-    Rank { version, origin: origin_of(id), is_tombstone: is_tombstone(id) }
+    Rank { version, origin: origin_of(id), is_tombstone: is_tombstone(id), is_prefix: false }
 }
 
 /// Whether the key of `id` has a conflict among the `leaves` of its shelf.

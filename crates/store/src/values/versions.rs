@@ -149,6 +149,10 @@ impl Versions {
         self.pending[kind.index()].contains_key(&tombstone_key(key))
     }
 
+    pub(super) fn is_prefix_pending(&self, kind: TypeId) -> bool {
+        self.pending_prefixes.keys().any(|(of, _)| *of == kind)
+    }
+
     pub(super) fn has_pending_below(&self, version: u64) -> bool {
         self.pending.iter().flat_map(FxHashMap::values).any(|pending| *pending < version)
     }
@@ -207,6 +211,11 @@ impl Store {
         let seen = known.fold(floor_of(after), join);
         self.review_bound_for_write(wall_ms);
         let version = [seen + 1, self.above_past()].into_iter().fold(self.versions.at(wall_ms), join);
+        // The version just below the deletion of a prefix is left to the values that are rescued from it.
+        let version = match prefix_of(key) {
+            Some(_) => version.max(seen + 2).next_multiple_of(VERSIONS_PER_MS),
+            None => version,
+        };
         self.begin_write(kind, key, version);
         version
     }

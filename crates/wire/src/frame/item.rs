@@ -132,6 +132,7 @@ pub enum Item<'a> {
     Prompt,
     Introduction(Introduction<'a>),
     Sighting(super::Sighting),
+    WallClock(super::WallClock),
     Bulletin(BulletinItem<'a>),
     Handshake(Box<super::HandshakeItem>),
     /// Asks neighbours to say when the sender has all that they hold now.
@@ -300,6 +301,7 @@ impl<'a> Item<'a> {
             }
             Self::Introduction(line) => line.encode(out),
             Self::Sighting(sighting) => sighting.encode(out),
+            Self::WallClock(clock) => clock.encode(out),
             Self::Bulletin(bulletin) => bulletin.encode(out),
             Self::Handshake(handshake) => handshake.encode(out),
             Self::WantList(list) => list.encode(out),
@@ -477,6 +479,7 @@ impl<'a> Item<'a> {
             ItemKind::Handshake => Self::Handshake(Box::new(super::HandshakeItem::decode(input, flags)?)),
             ItemKind::Introduction => Self::Introduction(Introduction::decode(input, flags[0])?),
             ItemKind::Sighting => Self::Sighting(super::Sighting::decode(input, flags[0])?),
+            ItemKind::WallClock => Self::WallClock(super::WallClock::decode(input, flags[0])?),
             ItemKind::BothKeys => Self::BothKeys(u32::from_le_bytes(input.array()?)),
             ItemKind::Symbol | ItemKind::Parity | ItemKind::ParityRequest => {
                 Self::Parity(ParityItem::decode(input, kind, flags[0])?)

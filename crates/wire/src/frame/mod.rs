@@ -25,6 +25,7 @@ mod tag;
 mod tests;
 mod urgent;
 mod values;
+mod wall_clock;
 mod wants;
 
 pub use boots::Boots;
@@ -47,6 +48,7 @@ pub use seal::{Envelope, LAST_STAMP, SEAL_BYTES, Sealer, TICK_MICROS};
 pub use sighting::Sighting;
 pub use urgent::*;
 pub use values::*;
+pub use wall_clock::WallClock;
 pub use wants::*;
 
 use self::said::Said;

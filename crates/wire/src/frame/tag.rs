@@ -126,6 +126,7 @@ kinds! {
     Type = 0xd0, flags: 2;
     Introduction = 0xd4, flags: 1;
     Sighting = 0xd6, flags: 1;
+    WallClock = 0xd8, flags: 1;
     Bulletin = 0xe0, flags: 1;
 }
 

@@ -300,7 +300,13 @@ impl Node {
         let over = store.tombstone_over(kind, key, origin, *version);
         let tombstone = over.filter(deletes);
         // The copy that ends a hold has a higher version than its receipt, and may beat the tombstone.
-        let is_copied = own.is_some_and(|value| epoch_of(value.version) > epoch_of(*version));
+        // One that is rescued from a deleted prefix is not removed by that.
+        let is_copied = own.is_some_and(|value| {
+            epoch_of(value.version) > epoch_of(*version) || store.is_rescued(key, value)
+        });
+        if tombstone.is_some() && !is_copied && store.is_rescuing(kind) {
+            return Verdict::Open;
+        }
         // The teammate that has deleted the value has a newer version. A named one may not have that yet, and a guest's
         // disk does not count.
         if let Some(theirs) = tombstone.filter(|theirs| store[theirs.run].name.origin != origin && !is_copied)
