@@ -111,7 +111,7 @@ impl Bulk {
                 let range = cx.store.before_refused(no, range, from);
                 let place = term.place_of(&range);
                 match unmix(cx, terms, body, index, &place).filter(|_| may_fill(cx, from, no, &range)) {
-                    Some(_) if cx.store.limit(no).is_some_and(|limit| limit <= range.start) => {
+                    Some(_) if self.limit(cx.store, no).is_some_and(|limit| limit <= range.start) => {
                         // The summary gives the limit.
                         self.tell(cx, no, range);
                         result.blocked += place.len();

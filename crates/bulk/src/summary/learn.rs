@@ -63,8 +63,13 @@ impl Bulk {
             &Item::Handovers { roster, nodes } => cx.store.note_handovers(roster, nodes),
             Item::Recall(recall) => self.take_recall(cx, from, recall),
             &Item::History { node, ref run, end } if node == me => {
-                for (no, history) in self.resolve_range(cx, from, run, &(0..end)) {
-                    self.decline_history(cx, no, history.end);
+                for stretch in self.resolve(cx, from, run, end) {
+                    self.decline_history(
+                        cx,
+                        stretch.no,
+                        from,
+                        stretch.range(&(0..end)).map_or(0, |it| it.end),
+                    );
                 }
             }
             Item::Probe { probe, life_ticks } => self.take_probe(cx, from, probe, *life_ticks),
@@ -92,7 +97,14 @@ impl Bulk {
                 self.standings.take_question(from, boot);
                 self.teller.hasten(cx.now, NodeSet::of(from));
             }
-            ValueItem::Answer { node, answer } if node == cx.store.me => cx.store.take_answer(from, answer),
+            ValueItem::Answer { node, answer } if node == cx.store.me => {
+                cx.store.values.lags.hear_answer(
+                    cx.now,
+                    from,
+                    answer.clock.min(rille_wire::MAX_VERSION).into(),
+                );
+                cx.store.take_answer(from, answer)
+            }
             _ => self.take_comparison(cx, from, item),
         }
     }

@@ -314,7 +314,9 @@ impl Bulk {
         self.seek_custody(cx);
         for no in cx.bulk_runs() {
             let prefix = cx.store[no].prefix();
-            if !is_meeting {
+            if is_meeting {
+                self.ask_for_present(cx, no);
+            } else {
                 cx.store.shed_part(no);
                 cx.store.follow_keepers(cx.now, no);
             }

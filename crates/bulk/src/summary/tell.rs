@@ -218,11 +218,12 @@ impl Bulk {
 
     /// Plans to tell of the runs for which there is room again. Senders wait for that.
     pub(crate) fn tell_of_room(&mut self, cx: &Context) {
-        let has_risen = |no: &RunNo, told: &mut u64| {
+        let has_risen = |&(no, told): &(&RunNo, &u64)| {
             let passed = cx.store[*no].prefix().max(*told);
-            cx.store.limit(*no).is_none_or(|limit| limit > passed)
+            self.limit(cx.store, *no).is_none_or(|limit| limit > passed)
         };
-        for (no, _) in self.teller.limits.extract_if(.., has_risen).collect::<Vec<_>>() {
+        for no in self.teller.limits.iter().filter(has_risen).map(|(no, _)| *no).collect::<Vec<_>>() {
+            self.teller.limits.remove(&no);
             self.teller.plan(cx.told(), no, cx.now, false, |telling| telling.fresh = true);
         }
     }
@@ -332,7 +333,7 @@ impl Bulk {
         };
         let extent = (telling.extent || cx.store.is_current(no))
             .then(|| Extent { end, pruned: self.told_pruned(cx, no) });
-        let (ack, limit) = (cx.store.own_ack(no), cx.store.limit(no));
+        let (ack, limit) = (cx.store.own_ack(no), self.limit(cx.store, no));
         // The answer to another node's question may have come meanwhile.
         let ask = (telling.ask & listeners) - self.views[no as usize].known;
         let as_carrier = !cx.store.is_recipient(no, cx.store.me);

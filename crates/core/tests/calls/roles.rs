@@ -1243,3 +1243,35 @@ fn an_added_relay_that_has_never_run_holds_up_no_wait_of_a_restored_node() {
         assert!(team.notices[0].contains(&Notice::Unconfirmed(call)), "listed: {is_listed}");
     }
 }
+
+#[test]
+fn an_observer_that_starts_at_the_present_takes_no_history_on_a_lossy_radio_though_it_reopens() {
+    let mut failed = Vec::new();
+    for seed in 0..200 {
+        let mut team = team_of(&[Voter, Voter, Voter, Observer], None);
+        team.group(&[0, 1, 2]);
+        for node in (0..3).cycle().take(30) {
+            team.write(node, ALL, "", &[1; 2000]);
+        }
+        team.run(3);
+        team.restart(3);
+        team.nodes[3].start_at_present().unwrap();
+        team.in_range.fill(true);
+        team.run_lossy(20 + seed * 4, 20, seed);
+        if seed % 2 == 0 {
+            let legacy = team.nodes[3].leave_legacy();
+            team.nodes[3].flush(team.now);
+            team.group(&[0, 1, 2]);
+            team.step();
+            team.restart_process(3);
+            team.nodes[3].take_legacy(team.now, legacy);
+            team.in_range.fill(true);
+        }
+        team.run_lossy(6000, 20, seed + 1000);
+        team.write(0, ALL, "", b"new");
+        team.run(5);
+        let taken: Vec<_> = team.history(3, ALL).into_iter().flatten().collect();
+        failed.extend((taken != [b"new"]).then_some((seed, taken.len())));
+    }
+    assert_eq!(failed, []);
+}

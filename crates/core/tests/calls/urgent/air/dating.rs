@@ -308,3 +308,28 @@ fn boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has() {
         assert_eq!(team.history(1, kind), records(["steep"]), "{uptime} {boots}");
     }
 }
+
+/// An open bug.
+#[test]
+#[should_panic = "teammates relay no copy that has been called dead"]
+fn a_replicated_record_is_relayed_though_its_writer_dies_while_it_sends_the_stream_again() {
+    let mut lost = Vec::new();
+    for steps in [0, 10, 40, 100] {
+        let (mut team, kind) = team(4, true, Policy::All, 600);
+        team.group(&[]);
+        (0..40).for_each(|number| drop(team.write(0, kind, "", &crate::deltas::noise(200 + number))));
+        [0, 1, 3].into_iter().for_each(|node| team.restart(node));
+        team.group(&[0, 1]);
+        team.run(3);
+        let receipt = team.write(0, kind, "", b"replicated");
+        team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.run(3);
+        team.group(&[0, 1, 2]);
+        (0..steps * 2).for_each(|_| team.step());
+        team.group(&[1, 2, 3]);
+        team.run(60);
+        lost.extend((!team.history(3, kind).contains(&Some(b"replicated".into()))).then_some(steps));
+    }
+    assert!(!lost.contains(&0) && !lost.contains(&100), "it is lost before or after that too");
+    assert!(lost.is_empty(), "teammates relay no copy that has been called dead: {lost:?}");
+}
