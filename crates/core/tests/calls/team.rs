@@ -373,17 +373,10 @@ impl Script {
 
     /// Gives a node a write that is just too large for the room that is left of its [`BUDGET`].
     pub fn run_out_of_room(&mut self, node: usize) {
-        self.run_out_of_room_by(node, 0);
-    }
-
-    /// The same for a write that is larger by so many bytes.
-    pub fn run_out_of_room_by(&mut self, node: usize, bytes: usize) {
         let mut write = |size| self.call_write(node, NONE, &[("", &vec![1; size])]);
         let why = write(4 << 20).unwrap_err().to_string();
         // It is refused, unless it waits for what readers have been left.
-        let room: usize =
-            why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap();
-        write(room + bytes).ok();
+        write(why.split_once("budget has ").unwrap().1.split_once(' ').unwrap().0.parse().unwrap()).ok();
     }
 
     /// Has a node prune all that it may.

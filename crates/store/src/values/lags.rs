@@ -117,7 +117,7 @@ impl Lags {
         for (node, answered) in std::mem::take(&mut self.answered) {
             match beyond_tolerance(answered - zero) {
                 0 => self.note_told(node, answered),
-                ..=MOST_LEAD_MS => continue,
+                1..=MOST_LEAD_MS => continue,
                 _ => {}
             }
             self.fastest = self.fastest.max(Some(answered));

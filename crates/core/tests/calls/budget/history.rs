@@ -57,9 +57,7 @@ fn the_newest_findings_of_each_origin_are_spared_and_the_rest_make_room() {
     write_small(&mut team, 1, FINDING);
     write_plenty(&mut team, 0, FINDING);
     team.run(5);
-    // The room can rise by a little before the next tick, and the refused write would then need no pruning.
-    team.run_out_of_room_by(0, 40_000);
-    team.run(2);
+    team.prune(0);
     let sizes = Vec::from_iter(team.history(0, FINDING).into_iter().flatten().map(|payload| payload.len()));
     assert_eq!(sizes.iter().filter(|size| **size < 100).count(), 100);
     assert_eq!(sizes.iter().filter(|size| **size == 50_000).count(), 2);
