@@ -1039,3 +1039,8 @@ The checker already allowed a misled node to refuse reads. It now allows that no
 
 `shared-modem-address-hides-clone --swapped` and a test of the claims demanded that a holder with a swapped network card gets its task back unattended. A clone looks the same, so that demanded a double grant.
 They now demand the wait, and the grant after the operator's word. A node without tasks must still need no operator.
+
+## Spared findings
+
+`the_newest_findings_of_each_origin_are_spared_and_the_rest_make_room` has a write refused by 162 bytes, and counts what pruning leaves. Once the log also saved its clock's stretches, a seal freed 57 kB first, and nothing had to be pruned.
+It now has a second write refused, and counts as before.

@@ -57,7 +57,8 @@ fn the_newest_findings_of_each_origin_are_spared_and_the_rest_make_room() {
     write_small(&mut team, 1, FINDING);
     write_plenty(&mut team, 0, FINDING);
     team.run(5);
-    team.prune(0);
+    // Compaction alone may make room for the first refused write.
+    (0..2).for_each(|_| team.prune(0));
     let sizes = Vec::from_iter(team.history(0, FINDING).into_iter().flatten().map(|payload| payload.len()));
     assert_eq!(sizes.iter().filter(|size| **size < 100).count(), 100);
     assert_eq!(sizes.iter().filter(|size| **size == 50_000).count(), 2);
