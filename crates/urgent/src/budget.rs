@@ -221,9 +221,9 @@ impl Budget {
     /// Pays for one of `bytes`, as one of `sharers`.
     pub fn pay_guess(&mut self, now: Time, bytes: usize, opens_frame: bool, sharers: u32) {
         let air = if opens_frame {
-            self.intervals.base_rate.airtime(bytes + FRAME_BYTES)
+            self.intervals.airtime(bytes + FRAME_BYTES)
         } else {
-            self.intervals.base_rate.bytes_time(bytes)
+            self.intervals.planned_rate().bytes_time(bytes)
         }
         .as_secs_f64();
         let price = if self.channel.is_idle { GUESS_SHARE / IDLE_GUESS_SHARE } else { 1.0 };
@@ -239,8 +239,10 @@ impl Budget {
     /// Pays for the holdings of such a frame.
     pub fn pay_holdings(&mut self, now: Time, bytes: usize) {
         let [fixed, each] = FREE_HOLDINGS_BYTES;
-        let air =
-            self.intervals.base_rate.bytes_time(bytes.saturating_sub(fixed + each * self.sharers as usize));
+        let air = self
+            .intervals
+            .planned_rate()
+            .bytes_time(bytes.saturating_sub(fixed + each * self.sharers as usize));
         self.holdings.spend(now, air.as_secs_f64() * self.sharers);
     }
 
@@ -256,7 +258,7 @@ impl Budget {
 
     /// The bytes of help that a frame may have, unless they are of one part.
     pub fn help_room(&self, links: &Links) -> usize {
-        let bytes = self.intervals.base_rate.bytes_in(self.channel.round.mul_f64(MOST_HELP_SHARE));
+        let bytes = self.intervals.planned_rate().bytes_in(self.channel.round.mul_f64(MOST_HELP_SHARE));
         links.crowd().map_or(usize::MAX, |_| bytes / (links.heard.len() + 1))
     }
 
@@ -267,16 +269,16 @@ impl Budget {
 
     /// Notes a part of `bytes` that a neighbour has sent late, or else has relayed or sent as an old value.
     pub fn hear(&mut self, now: Time, bytes: usize, is_late: bool) {
-        let air = self.intervals.base_rate.bytes_time(bytes + Part::OVERHEAD / 2).as_secs_f64();
+        let air = self.intervals.planned_rate().bytes_time(bytes + Part::OVERHEAD / 2).as_secs_f64();
         if is_late { &mut self.late } else { &mut self.spare }.hear(now, air);
     }
 
     /// Pays for a part of `bytes`, as one of `origins`. `opens_frame`: whether the frame leaves for it.
     pub fn pay(&mut self, now: Time, reason: Purpose, bytes: usize, opens_frame: bool, origins: usize) {
         let air = if opens_frame {
-            self.intervals.base_rate.airtime(bytes)
+            self.intervals.airtime(bytes)
         } else {
-            self.intervals.base_rate.bytes_time(bytes)
+            self.intervals.planned_rate().bytes_time(bytes)
         }
         .as_secs_f64();
         match reason {

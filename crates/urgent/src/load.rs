@@ -236,18 +236,23 @@ impl Load {
     }
 
     /// Charges a stream for the frame that a write opens, as far as the channel has been jammed. Records are priced as if they
-    /// shared full frames. But sparse ones do not, and tiny ones then take many times their price.
+    /// shared full frames. But sparse ones do not, and tiny ones then take many times their price. A mesh makes
+    /// each frame so dear that every type is charged for it, up to one in each [`VERSION_GAP`].
     fn charge_frame(&mut self, WriteContext { now, schema, .. }: WriteContext, records: Measured) {
         let mut kinds = records.shared().map(|(record, _)| record.kind);
-        let Some(kind) =
-            kinds.find(|kind| schema[*kind].policy == Policy::All && !self.prices.contains_key(kind))
+        let is_mesh = self.intervals.mesh.is_some();
+        let Some(kind) = kinds
+            .find(|kind| (is_mesh || schema[*kind].policy == Policy::All) && !self.prices.contains_key(kind))
         else {
             return;
         };
-        let alone =
-            (now - std::mem::replace(&mut self.streamed_at, now)).div_duration_f64(SHARING_TIME).min(1.0);
-        let frames = if self.intervals.broadcast { 1.0 } else { 2.0 } * alone * self.congestion.crowding;
-        let air = (self.overhead + self.intervals.base_rate.packet_time(ANNOUNCEMENT_BYTES)).mul_f64(frames);
+        let (sharing, crowding) = match is_mesh {
+            true => (VERSION_GAP, 1.0),
+            false => (SHARING_TIME, self.congestion.crowding),
+        };
+        let alone = (now - std::mem::replace(&mut self.streamed_at, now)).div_duration_f64(sharing).min(1.0);
+        let frames = if self.intervals.broadcast { 1.0 } else { 2.0 } * alone * crowding;
+        let air = frame_air(&self.intervals, self.overhead, ANNOUNCEMENT_BYTES).mul_f64(frames);
         // On a slow radio one stray record would otherwise use up the whole allowance.
         let air = air.min(DEADLINE.mul_f64(MOST_SHARE / 2.0 / self.tries));
         let Flow { accepted, wanted, .. } = self.flows.entry(kind).or_default();
@@ -551,9 +556,8 @@ impl Load {
             return f64::INFINITY;
         }
         let part = UNANNOUNCED_SHARE * self.present / ((links.heard | links.layout.beyond).len() + 1) as f64;
-        let announcement = self.intervals.base_rate.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE)
-            * 3.0
-            * self.copies;
+        let announcement =
+            self.intervals.airtime(ANNOUNCEMENT_BYTES).div_duration_f64(DEADLINE) * 3.0 * self.copies;
         // A need that grows only because neighbours return is no burst.
         let known = |kind| self.announcements.known(now, kind) * self.tries;
         let others = self.flows.iter().filter(|(other, _)| **other != kind).map(|(other, flow)| {
@@ -589,8 +593,13 @@ impl Load {
 fn record_air(intervals: &Intervals, overhead: Duration, size: usize) -> Duration {
     let frames = (size + RECORD_HEADER_BYTES) as f64 / intervals.frame_bytes as f64;
     let bare_frames = if intervals.broadcast || frames < SHARED_FRAME { 0 } else { 2 };
-    let airtime = |bytes| overhead + intervals.base_rate.packet_time(bytes);
+    let airtime = |bytes| frame_air(intervals, overhead, bytes);
     airtime(intervals.frame_bytes).mul_f64(frames) + airtime(ANNOUNCEMENT_BYTES) * bare_frames
+}
+
+/// What a frame of `bytes` takes, with all that a mesh repeats of it.
+fn frame_air(intervals: &Intervals, overhead: Duration, bytes: usize) -> Duration {
+    (overhead + intervals.base_rate.packet_time(bytes)).max(intervals.mesh_airtime(bytes))
 }
 
 /// How many frames it takes to try every neighbour once, and to reach them all.

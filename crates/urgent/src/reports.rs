@@ -74,11 +74,11 @@ impl TeamReports {
         let listed = if schema.is_large() { NodeSet::EMPTY } else { team.everyone() };
         let size = team.nodes.len() as u32;
         let copies = if intervals.broadcast { 1 } else { size - 1 };
-        let round = (intervals.base_rate.bytes_time(REPORT_BYTES + listed.len()) * size * copies)
+        let round = (intervals.planned_rate().bytes_time(REPORT_BYTES + listed.len()) * size * copies)
             .div_f64(REPORT_SHARE);
         Self {
             me,
-            ripple: intervals.base_rate.airtime(RIPPLE_BYTES).div_duration_f64(DEADLINE),
+            ripple: intervals.airtime(RIPPLE_BYTES).div_duration_f64(DEADLINE),
             listed,
             far: NodeSet::EMPTY,
             period: round.max(LEAST_PERIOD),

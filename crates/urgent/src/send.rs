@@ -151,7 +151,7 @@ impl Urgent {
 
     /// Whether there is air for a `part` of this node's `feed` although a newer version may have replaced it.
     fn has_air_for_replaced(&self, links: &Links, feed: &Feed, part: &Held) -> bool {
-        let Intervals { beacon_round, crowd, base_rate, fast_beacon, .. } = links.intervals;
+        let Intervals { beacon_round, crowd, fast_beacon, .. } = links.intervals;
         let channel = self.budgets[links.radio].channel;
         // Where most of a crowd write, a frame for each version would take over half of the air.
         let is_full =
@@ -165,7 +165,8 @@ impl Urgent {
         let successor = newer.filter(is_successor).last().filter(|_| is_full);
         let frames = successor
             .map_or(1.0, |next| channel.short_round.div_duration_f64(next.arrived - part.arrived).round());
-        let frame = beacon_round / crowd + base_rate.bytes_time(part.bytes.len() + PART_HEADER_BYTES);
+        let frame = beacon_round / crowd
+            + links.intervals.planned_rate().bytes_time(part.bytes.len() + PART_HEADER_BYTES);
         let air = frame.mul_f64(frames.max(1.0)) * self.parities[links.radio].writers.len() as u32;
         air <= channel.short_round.mul_f64(MOST_SHARE)
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rille_types::{Team, TeamRadio, Urgency};
 
 use crate::frame::{SEAL_BYTES, TICK_MICROS, extra_set_bytes};
-use crate::rate::{FRAME_OVERHEAD, PACKET_HEADER_BYTES, Rate};
+use crate::rate::{FRAME_OVERHEAD, FrameCost, PACKET_HEADER_BYTES, Rate};
 
 /// About what one echo takes.
 const ECHO_BYTES: usize = 20;
@@ -37,6 +37,12 @@ pub const LARGEST_CROWD: u32 = 32;
 /// The constants were chosen for a team of this size. A larger one is never timed for fewer nodes or origins.
 pub const USUAL_TEAM: u32 = 8;
 
+/// About the size of a home frame.
+const HOME_BYTES: usize = 150;
+/// On a mesh the round grows until home frames take the first share of the air. Beyond this length it grows only to keep them within the second.
+const MESH_HOME_SHARES: [f64; 2] = [0.15, 0.5];
+const MESH_ROUND: Duration = ms(150);
+
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
@@ -48,6 +54,8 @@ pub struct Intervals {
     /// The rate that every link is taken to have until it is measured, and the most that it is then taken to have.
     pub first_rate: Rate,
     pub top_rate: Rate,
+    /// What a broadcast takes with all its copies, on a mesh that is known to repeat each.
+    pub mesh: Option<FrameCost>,
     /// Whether the rate is measured, and not declared.
     pub is_auto: bool,
     /// Whether a time-sensitive record may have to wait behind its frames.
@@ -101,6 +109,7 @@ impl Intervals {
         let most_bytes = if is_timed { longest_packet(rate) } else { usize::MAX };
         let mut intervals = Self {
             base_rate: rate,
+            mesh: None,
             first_rate: if radio.is_auto && !broadcast { rate.times(FIRST_SHARE) } else { rate },
             is_auto: radio.is_auto,
             is_timed,
@@ -156,6 +165,35 @@ impl Intervals {
         }
     }
 
+    /// Goes by what a broadcast takes on a mesh, or by one frame again.
+    pub fn set_mesh(&mut self, mesh: Option<FrameCost>) {
+        self.mesh = mesh;
+        self.time_for(self.crowd, self.crowd, self.crowd);
+    }
+
+    /// How long a UDP payload of `bytes` is planned to hold the channel.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        self.base_rate.airtime(bytes).max(self.mesh_airtime(bytes))
+    }
+
+    /// The same on a mesh, and otherwise zero.
+    pub fn mesh_airtime(&self, bytes: usize) -> Duration {
+        self.mesh.map_or(Duration::ZERO, |mesh| mesh.airtime(bytes))
+    }
+
+    /// The round that leaves a mesh enough air beside the home frames of so many `nodes`. It has coarse steps, so that neighbours mostly agree.
+    pub fn mesh_round(&self, nodes: usize) -> Duration {
+        let homes = self.mesh_airtime(HOME_BYTES) * nodes as u32;
+        let round =
+            homes.div_f64(MESH_HOME_SHARES[0]).min(MESH_ROUND).max(homes.div_f64(MESH_HOME_SHARES[1]));
+        ms(25) * round.div_duration_f64(ms(25)).round() as u32
+    }
+
+    /// The rate that is planned with for further bytes in a frame.
+    pub fn planned_rate(&self) -> Rate {
+        self.mesh.map_or(self.base_rate, |mesh| mesh.rate.min(self.base_rate))
+    }
+
     /// Whether a few bytes are a share of a frame that is worth saving.
     pub fn has_small_frames(&self) -> bool {
         self.frame_bytes < SMALL_FRAME_BYTES
@@ -177,7 +215,7 @@ impl Intervals {
 
     fn time_for(&mut self, crowd: u32, near: u32, origins: u32) {
         let copies = if self.broadcast { 1 } else { crowd - 1 };
-        let beacon_round = self.base_rate.airtime(SEAL_BYTES + 4 + 2 * crowd as usize) * crowd * copies;
+        let beacon_round = self.airtime(SEAL_BYTES + 4 + 2 * crowd as usize) * crowd * copies;
         (self.crowd, self.beacon_round, self.answer_gap) = (crowd, beacon_round, beacon_round * 2 / copies);
         // A round of bare beacons takes at most a sixth of the air when fast, and 2% when idle.
         self.fast_beacon = self.fast_beacon_at(1.0);
@@ -185,7 +223,8 @@ impl Intervals {
         // Every node answers a claim. Without broadcast the answers are many, and had better wait for other frames.
         self.claims_gap = (beacon_round * if self.broadcast { 2 } else { 4 }).clamp(ms(20), ms(2000));
         // Every node reports on every origin.
-        let delay = |nodes, origins| self.base_rate.bytes_time(40) * nodes * origins * SUMMARY_ROUNDS;
+        let rate = self.planned_rate();
+        let delay = |nodes, origins| rate.bytes_time(40) * nodes * origins * SUMMARY_ROUNDS;
         let beyond_usual =
             |count| if self.broadcast { (f64::from(count) / f64::from(USUAL_TEAM)).max(1.0) } else { 1.0 };
         // Many listeners need several rounds of repairs, so a crowd pays for its size partly in air.

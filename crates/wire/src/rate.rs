@@ -16,6 +16,29 @@ pub const FRAME_OVERHEAD: Duration = Duration::from_micros(800);
 /// On the wire a rate has steps of 6%, so that a byte reaches from 10 kbit/s to 25 Gbit/s.
 const STEPS_A_DOUBLING: f64 = 12.0;
 
+/// What a frame takes of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameCost {
+    /// Beside its bytes.
+    pub overhead: Duration,
+    pub rate: Rate,
+}
+
+impl FrameCost {
+    /// For a UDP payload of `bytes`.
+    pub fn airtime(self, bytes: usize) -> Duration {
+        self.overhead + self.rate.packet_time(bytes)
+    }
+
+    /// For so many `copies` of it.
+    pub fn times(self, copies: f64) -> Self {
+        Self {
+            overhead: self.overhead.mul_f64(copies),
+            rate: self.rate.times(copies.recip()).max(Rate::SLOWEST),
+        }
+    }
+}
+
 /// How fast a radio or a link is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rate {
@@ -26,6 +49,8 @@ impl Rate {
     /// The bounds of what is measured.
     pub const LEAST: Self = Self { bits_a_second: 10_000 };
     pub const MOST: Self = Self { bits_a_second: 1_000_000_000 };
+    /// No [`FrameCost`] has a lower one, however many its copies are.
+    pub const SLOWEST: Self = Self { bits_a_second: 1000 };
 
     /// At which `bytes` take `time`.
     pub fn of_bytes(bytes: usize, time: Duration) -> Self {

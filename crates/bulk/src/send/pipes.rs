@@ -34,7 +34,8 @@ impl Offers {
         // Claims, and a few frames of a type that goes first, reach everybody sooner at once than down a tree.
         let is_for_all = |offer: &Offer| {
             let rest = cx.store[offer.run].top().saturating_sub(offer.range.start);
-            let is_short = rest < FEW_FRAMES * cx.radio.intervals.frame_bytes as u64;
+            let frames = if cx.radio.intervals.mesh.is_some() { 1 } else { FEW_FRAMES };
+            let is_short = rest < frames * cx.radio.intervals.frame_bytes as u64;
             offer.class == Class::Claims || offer.weight > least_weight && is_short
         };
         let is_piped = |offer: &Offer| {

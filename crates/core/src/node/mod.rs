@@ -139,7 +139,7 @@ pub struct Node {
     /// Holds each frame's body while it is read.
     scratch: Vec<u8>,
     /// The last frame under the other key, if that has yet to leave.
-    frame_copy: Option<Transmit>,
+    frame_copies: Vec<Transmit>,
 }
 
 impl Node {
@@ -214,7 +214,7 @@ impl Node {
             ticks: 0,
             counters: Counters::default(),
             scratch: Vec::new(),
-            frame_copy: None,
+            frame_copies: Vec::new(),
             schema,
             links,
             radios,

@@ -82,13 +82,19 @@ impl RadioState {
 }
 
 impl Node {
-    /// Passes on what the scheduler has measured by a frame of `from`: that link's delay, and the radio's rate.
+    /// Passes on what the scheduler has measured by a frame of `from`: that link's delay, the radio's rate, and what a broadcast takes on a mesh.
     pub(super) fn follow_measurements(&mut self, now: Time, radio: usize, from: NodeId) {
         self.links[radio].set_detour(from, self.radios[radio].scheduler.medium.detour(from));
         if let Some(rate) = self.radios[radio].scheduler.new_rate() {
             tracing::debug!(radio, rate_bps = rate.bits_a_second(), "measured the radio");
             self.links[radio].retime(rate);
             self.radios[radio].scheduler.retime(now, &self.links[radio]);
+            self.urgent.retime(&self.links[radio]);
+        }
+        let mesh = self.radios[radio].scheduler.mesh_cost();
+        if mesh != self.links[radio].intervals.mesh {
+            self.links[radio].intervals.set_mesh(mesh);
+            self.radios[radio].scheduler.follow_mesh(&self.links[radio]);
             self.urgent.retime(&self.links[radio]);
         }
     }

@@ -147,7 +147,7 @@ impl Node {
         if self.bulk.take_news() {
             self.outbox.outlets.iter_mut().for_each(|outlet| outlet.quiet_until = Time::ZERO);
         }
-        let copy = self.frame_copy.take();
+        let copy = self.frame_copies.pop();
         let transmit =
             copy.or_else(|| (0..self.radios.len()).find_map(|radio| self.poll_radio(now, radio)))?;
         self.counters.frames_sent += 1;

@@ -118,7 +118,7 @@ impl Node {
         let optional_bytes = frame.len() - essential;
         let is_bulk = is_full && (grant.reason == Reason::Bulk || bytes.bulk > 0);
         // To the scheduler, a frame and its copy are one long frame.
-        let both = self.frame_copy.as_ref().map(|copy| [&frame[..], &copy.frame].concat());
+        let both = self.frame_copies.first().map(|copy| [&frame[..], &copy.frame].concat());
         let sent = Sent {
             frame: both.as_ref().unwrap_or(&frame),
             stamp,
@@ -131,7 +131,18 @@ impl Node {
         self.radios[radio].scheduler.sent(now, &self.links[radio], grant, traffic, &sent);
         tracing::trace!(radio, to = ?grant.to, reason = ?grant.reason, home = grant.is_home, room = grant.bytes, ?bytes, neighbours = ?self.links[radio].neighbours, scheduler = self.radios[radio].scheduler.describe(now), stamp = stamp.0, "frame");
 
-        Some(Transmit { radio, to: grant.to, frame, bytes })
+        self.frame_copies.push(Transmit { radio, to: grant.to, frame, bytes });
+        if !grant.fanned.is_empty() {
+            let copies = |whole: Transmit| {
+                grant.fanned.iter().map(move |to| Transmit {
+                    to: Some(to),
+                    frame: whole.frame.clone(),
+                    ..whole
+                })
+            };
+            self.frame_copies = self.frame_copies.drain(..).flat_map(copies).collect();
+        }
+        self.frame_copies.pop()
     }
 
     /// The most that a frame may have. At a measured rate that is below the nominal one, it grows for a part that is larger.
@@ -162,7 +173,7 @@ impl Node {
         let envelope = Envelope { sender: self.store.me, boot: self.store.boot, stamp };
         self.urgent.note_sealed(now, radio, envelope);
         let (frame, copy) = self.radios[radio].keyring.seal(now, &self.links[radio], to, envelope, draft);
-        self.frame_copy = copy.map(|frame| Transmit { radio, to, frame, bytes });
+        self.frame_copies.extend(copy.map(|frame| Transmit { radio, to, frame, bytes }));
         (frame, stamp)
     }
 

@@ -85,6 +85,8 @@ pub enum Reason {
 /// Leave to send one frame now.
 #[derive(Clone, Copy, Debug)]
 pub struct Grant {
+    /// Those who each get a unicast copy of it in place of a broadcast, if any.
+    pub fanned: NodeSet,
     pub outlet: usize,
     pub to: Option<NodeId>,
     pub audience: NodeSet,
@@ -152,6 +154,11 @@ pub struct Heard<'a> {
 impl Heard<'_> {
     pub(super) fn bulk_bytes(&self) -> usize {
         self.items.iter().map(|item| if let Item::Mix(mix) = item { mix.body.len() } else { 0 }).sum()
+    }
+
+    /// Whether it has come by unicast, in place of a flood.
+    pub(super) fn is_fanned(&self) -> bool {
+        self.items.contains(&Item::Schedule(rille_wire::Schedule::Fanned))
     }
 
     pub(super) fn has_bulk(&self) -> bool {

@@ -65,6 +65,7 @@ impl Scheduler {
         }
         let count = self.medium.count(grant.outlet);
         self.auto_rate.iter_mut().for_each(|auto_rate| auto_rate.fill(count, draft));
+        self.mesh.fill(count, !grant.fanned.is_empty(), draft);
         self.pipes.fill(draft);
         // While a throng meets, every lag is still falling.
         if !links.is_thronged(now) {
@@ -77,9 +78,10 @@ impl Scheduler {
     /// Notes that the frame of a grant has left.
     pub fn sent(&mut self, now: Time, links: &Links, grant: &Grant, traffic: &Traffic, sent: &Sent) {
         self.pipes.sent(now, &self.medium, sent);
+        self.mesh.sent(now, (&self.medium, links), self.pipes.least(), grant, sent);
         let (Self { medium, access, auto_rate, .. }, rate) = (self, links.rate(grant.audience));
-        let air = medium.airtime(rate, sent.frame.len());
-        let own_air = medium.airtime(rate, sent.frame.len() - sent.optional_bytes);
+        let air = medium.charge(rate, sent.frame.len());
+        let own_air = medium.charge(rate, sent.frame.len() - sent.optional_bytes);
         match access {
             Access::Slotted(slotted) => slotted.sent(now, medium, grant, sent, air),
             Access::Unicast(unicast) => unicast.sent(now, medium, links, grant, sent, (air, own_air)),
@@ -94,7 +96,7 @@ impl Scheduler {
         if sent.is_bulk {
             outlet.last_bulk = now;
         }
-        let records = sent.record_bytes.map(|bytes| medium.airtime(rate, bytes) - medium.airtime(rate, 0));
+        let records = sent.record_bytes.map(|bytes| medium.charge(rate, bytes) - medium.charge(rate, 0));
         let air =
             auto_rate.as_mut().map_or(air, |it| it.trial.charge(now, sent.frame.len(), sent.is_bulk, air));
         medium.pacer.spend(air, records, sent.is_bulk);
@@ -117,6 +119,12 @@ impl Scheduler {
             _ => {}
         }
         pipes.hear_broadcast(medium, links, heard, wait);
+        self.mesh.hear(
+            (medium, links),
+            pipes.least(),
+            heard,
+            wait.filter(|_| now - heard.arrived < STALE_TIME),
+        );
         let wait = wait.map(|wait| medium.measure(heard, wait));
         wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
         match access {

@@ -71,6 +71,8 @@ pub struct Medium {
     /// What its [pipes](super::pipes) ask for, and the share of the air that they leave to broadcasts while any around here have a backlog.
     pub(super) pipe_bid: Option<PipeBid>,
     pub(super) left_by_pipes: Option<f64>,
+    /// The share of the air that all bulk keeps to while it is not known whether a [mesh](super::mesh) repeats each frame.
+    pub(super) first_share: Option<f64>,
     /// Whether this node or one that it knows of has bulk to send.
     pub(super) is_busy: bool,
     /// How many do, counting this one in any case.
@@ -114,6 +116,7 @@ impl Medium {
             pressed_until: Time::ZERO,
             pipe_bid: None,
             left_by_pipes: None,
+            first_share: None,
             is_busy: false,
             bidders: 1,
             is_alone: true,
@@ -166,7 +169,8 @@ impl Medium {
         let committed = self.grid.frames_committed(&self.intervals, &self.tuning);
         // A node's bid for its pipes hides that for its broadcasts, so all bidders get the same.
         self.bidders = bids.values().filter(|bid| bid.backlog > 0).count() as u32;
-        let left_by_pipes = self.left_by_pipes.map(|left| left / f64::from(self.bidders));
+        let left = self.left_by_pipes.into_iter().chain(self.first_share).reduce(f64::min);
+        let left_by_pipes = left.map(|left| left / f64::from(self.bidders));
         let share = self.own_share.among(self.me, known, bids, committed, &self.tuning);
         let starved = self.pacer.advance(
             now,
@@ -192,6 +196,7 @@ impl Medium {
     /// A plain, full frame for a timer that has run out.
     pub(super) fn grant(&self, Timer { outlet, reason, .. }: Timer) -> Grant {
         Grant {
+            fanned: NodeSet::EMPTY,
             outlet,
             to: self.outlets[outlet].to,
             audience: self.outlets[outlet].audience,
@@ -276,6 +281,11 @@ impl Medium {
     /// What a frame takes of the channel.
     pub(super) fn airtime(&self, rate: Rate, bytes: usize) -> Duration {
         self.overhead() + rate.packet_time(bytes).mul_f64(self.grid.stretch())
+    }
+
+    /// The same for one of this node's, with all its copies on a mesh.
+    pub(super) fn charge(&self, rate: Rate, bytes: usize) -> Duration {
+        self.airtime(rate, bytes).max(self.intervals.mesh_airtime(bytes))
     }
 
     /// What it takes beside its bytes. That may be far below the guess, as the radio's latency shows.

@@ -11,6 +11,7 @@
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
 //! | `auto_rate` | Is a radio whose rate is not declared slower or faster than the nominal one? | The `byte_time` of its frames, the `floor` that near neighbours set, and the `ceiling` that prompt frames do |
 //! | `trial` | What may be sent until that is known? | The closest frames |
+//! | `mesh` | Does each radio repeat each broadcast, and would unicast copies be cheaper? | How few frames cross a full channel, and their gaps |
 //! | `pipes` | Which neighbours get their bulk by fast unicast? | Their answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
@@ -35,6 +36,7 @@ mod frames;
 mod gauge;
 mod latency;
 mod medium;
+mod mesh;
 mod outlet;
 mod pacer;
 mod pauses;
@@ -51,12 +53,13 @@ mod tuning;
 mod unicast;
 
 use rille_types::{NodeId, Time};
-use rille_wire::rate::Rate;
+use rille_wire::rate::{FrameCost, Rate};
 
 use self::auto_rate::AutoRate;
 use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
 pub use self::medium::Medium;
+use self::mesh::Mesh;
 use self::pipes::Pipes;
 pub use self::pipes::{Burst, Lacked, PipeTurn};
 use self::slotted::Slotted;
@@ -70,6 +73,7 @@ const EARLY: f64 = 0.3;
 pub struct Scheduler {
     pub medium: Medium,
     pub pipes: Pipes,
+    mesh: Mesh,
     access: Access,
     /// Only if the rate is not declared.
     auto_rate: Option<AutoRate>,
@@ -122,6 +126,7 @@ impl Scheduler {
         Self {
             medium: Medium::new(size, links, tuning, me, now),
             pipes: Pipes::new(size, links, now),
+            mesh: Mesh::new(size, now),
             access,
             auto_rate: links.intervals.is_auto.then(|| AutoRate::new(size, links)),
             timer: None,
@@ -148,6 +153,7 @@ impl Scheduler {
         self.medium.has_writers = traffic.origins > 1 || traffic.last_written.is_some();
         match &mut self.access {
             Access::Slotted(slotted) => {
+                self.mesh.advance(now, &mut self.medium, links, &mut self.pipes);
                 self.pipes.advance(now, &mut self.medium, links);
                 slotted.advance(now, &mut self.medium, links, traffic);
             }
@@ -162,9 +168,10 @@ impl Scheduler {
             Access::Unicast(unicast) => unicast.next_frame(asked),
             Access::Dedicated(dedicated) => dedicated.next_frame(asked),
         });
-        if let (Some(timer), Some(auto_rate)) = (&mut self.timer, &self.auto_rate)
+        if let Some(timer) = &mut self.timer
             && !matches!(timer.reason, Reason::Overflow | Reason::Record | Reason::Bulk)
-            && let clear_at = auto_rate.trial.clear_at(now, links)
+            && let on_trial = self.auto_rate.iter().map(|auto_rate| auto_rate.trial.clear_at(now, links))
+            && let clear_at = on_trial.fold(self.mesh.open_at(), Time::max)
             && clear_at > timer.at.max(now)
         {
             *timer = Timer { at: clear_at, is_home: false, ..*timer };
@@ -181,6 +188,7 @@ impl Scheduler {
             let count = self.medium.count(grant.outlet);
             grant.bytes = grant.bytes.min(auto_rate.most_bytes(&self.medium.intervals, count));
         }
+        self.mesh.shape(now, &self.medium, links, &mut grant);
         Some(grant)
     }
 
@@ -212,9 +220,25 @@ impl Scheduler {
             self.medium.pacer.start_with(((links.members.len() + 1) as f64).recip());
         }
         self.pipes.retime(now);
+        self.mesh.retime();
         if let Access::Slotted(slotted) = &mut self.access {
             slotted.retime(now, &mut self.medium);
         }
+    }
+
+    /// What a broadcast takes, if a mesh is known to repeat each.
+    pub fn mesh_cost(&self) -> Option<FrameCost> {
+        self.mesh.cost
+    }
+
+    /// Follows `links` to that cost.
+    pub fn follow_mesh(&mut self, links: &Links) {
+        let charge =
+            |medium: &Medium| medium.charge(links.rate(links.neighbours), medium.intervals.frame_bytes);
+        let before = charge(&self.medium);
+        self.medium.intervals = links.intervals.clone();
+        let rise = charge(&self.medium).div_duration_f64(before);
+        self.medium.pacer.recharge(rise);
     }
 
     /// When to poll again if nothing else happens.

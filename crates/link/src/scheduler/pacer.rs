@@ -78,6 +78,8 @@ pub struct Pacer {
     starts_at: Time,
     pub pauses: Pauses,
     ration: Ration,
+    /// Whether the ration grows with other frames. On a mesh those have a limit of their own, and bulk has pipes.
+    pub earns_by_reports: bool,
     /// When the queue was last near its target.
     queued_at: Time,
     /// Until when the load counts as holding back this node's bulk, and that of any node in hearing.
@@ -101,6 +103,7 @@ impl Pacer {
             starts_at: now,
             pauses: Pauses::new(now),
             ration: Ration::new(full_frame),
+            earns_by_reports: true,
             queued_at: Time::ZERO,
             limited_until: now,
             any_limited_until: now,
@@ -210,10 +213,9 @@ impl Pacer {
         self.starts_at = time;
     }
 
-    /// Lowers the load at once, so that the known bids get no more than `most` of the air together. The queue would take seconds to.
-    /// The load is the whole team's: a part that took `most` for its load would yield more each time.
-    pub fn limit_air(&mut self, most: f64) {
-        self.load = self.load.min((most / self.known).log2()).max(LEAST_LOAD);
+    /// Notes that frames are from now on charged this `factor` times as much. The load has made up for some of that.
+    pub fn recharge(&mut self, factor: f64) {
+        self.load = (self.load + factor.log2().max(0.0)).min(self.load.max(-1.0)).min(0.0);
     }
 
     /// Whether the load is within half a doubling of its least.
@@ -233,7 +235,7 @@ impl Pacer {
         let is_rationed = self.ration.wait().is_zero();
         if is_bulk {
             self.ration.spend(airtime.saturating_sub(urgent));
-        } else {
+        } else if self.earns_by_reports {
             self.ration.earn(airtime.saturating_sub(urgent + bulk).mul_f64(self.tuning.report_ration));
         }
         if is_bulk {

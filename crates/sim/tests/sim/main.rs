@@ -17,6 +17,7 @@ mod large_teams;
 mod link_rates;
 mod links;
 mod memory;
+mod meshes;
 mod open_case;
 mod overload;
 mod parity;

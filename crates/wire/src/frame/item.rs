@@ -347,6 +347,8 @@ impl<'a> Item<'a> {
             | ItemKind::Pause
             | ItemKind::Speed
             | ItemKind::Rate
+            | ItemKind::Flood
+            | ItemKind::Fanned
             | ItemKind::Pipes
             | ItemKind::Padding
             | ItemKind::Direct => Self::Schedule(Schedule::decode(input, kind, number)?),

@@ -91,11 +91,11 @@ impl Cost {
         Duration::from_secs_f64((f64::from(self.0) / 12.0).exp2() * 1e-5)
     }
 
-    fn byte(cost: Option<Self>) -> u8 {
+    pub(super) fn byte(cost: Option<Self>) -> u8 {
         cost.map_or(0, |cost| cost.0)
     }
 
-    fn from_byte(byte: u8) -> Option<Self> {
+    pub(super) fn from_byte(byte: u8) -> Option<Self> {
         (byte > 0).then_some(Self(byte))
     }
 }

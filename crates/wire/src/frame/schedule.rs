@@ -5,7 +5,7 @@ use std::time::Duration;
 use rille_types::{NodeId, NodeSet, Time};
 
 use super::nodes::{HearsForm, put_nodes, take_node, take_nodes};
-use super::pipes::{Direct, PipeNews};
+use super::pipes::{Cost, Direct, PipeNews};
 use super::seal::{TICK_MICROS, take_subtick};
 use super::tag::ItemKind;
 use crate::codec::Take;
@@ -42,6 +42,10 @@ pub enum Schedule {
         number: u32,
         step: u8,
     },
+    /// The sender has found that a mesh repeats each broadcast. This is what one radio's copies take beside their bytes.
+    Flood(Cost),
+    /// Marks a frame that goes to each listener by unicast, in place of a flood.
+    Fanned,
     Direct(Direct),
     Pipes(PipeNews),
     /// So many zeros, which make a frame long enough to be timed.
@@ -162,6 +166,8 @@ impl Schedule {
                 out.extend([ItemKind::Rate.tag(&[]), *step]);
                 out.extend(number.to_le_bytes());
             }
+            Self::Flood(cost) => out.extend([ItemKind::Flood.tag(&[]), Cost::byte(Some(*cost))]),
+            Self::Fanned => out.push(ItemKind::Fanned.tag(&[])),
             Self::Direct(direct) => direct.encode(out),
             Self::Pipes(news) => news.encode(out),
             Self::Padding(bytes) => {
@@ -218,6 +224,8 @@ impl Schedule {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
             }
             ItemKind::Rate => Self::Rate { step: input.byte()?, number: u32::from_le_bytes(input.array()?) },
+            ItemKind::Flood => Self::Flood(Cost::from_byte(input.byte()?)?),
+            ItemKind::Fanned => Self::Fanned,
             ItemKind::Direct => Self::Direct(Direct::decode(input, flags)?),
             ItemKind::Pipes => Self::Pipes(PipeNews::decode(input)?),
             ItemKind::Padding => {

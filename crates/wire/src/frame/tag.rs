@@ -51,6 +51,8 @@ kinds! {
     Padding = 0x7e, flags: 0;
     Pipes = 0x7f, flags: 0;
     Rate = 0x49, flags: 0;
+    Flood = 0x8e, flags: 0;
+    Fanned = 0x5b, flags: 0;
 
     // Time-sensitive records
     Has = 0x58, flags: 1;

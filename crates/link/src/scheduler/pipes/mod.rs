@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use rille_types::{NodeId, NodeSet, Time};
 use rille_wire::intervals::{Intervals, ms};
+use rille_wire::rate::FrameCost;
 use rille_wire::{Cost, Direct, DirectKind, FineClock, PipeAnswer, PipeNews};
 
 use self::broadcasts::Broadcasts;
@@ -61,6 +62,8 @@ pub struct Pipes {
     search: Scouting,
     broadcasts: Broadcasts,
     ways: Ways,
+    /// The neighbours that are scouted whether or not they lack bulk.
+    sought: NodeSet,
     /// What each neighbour says, and what this node does.
     news: Vec<PipeNews>,
     own_news: PipeNews,
@@ -109,6 +112,7 @@ impl Pipes {
             search: Scouting::new(size, links.me, now),
             broadcasts: Broadcasts::default(),
             ways: Ways::new(links),
+            sought: NodeSet::EMPTY,
             news: vec![PipeNews::default(); size],
             own_news: PipeNews::default(),
             least_price: None,
@@ -154,6 +158,28 @@ impl Pipes {
         let Intervals { base_rate, top_rate, frame_bytes, .. } = medium.intervals;
         let nominal = Cost::of(base_rate.packet_time(frame_bytes));
         now < self.settled_at && top_rate > base_rate && cost.time() >= nominal.time()
+    }
+
+    /// The least that a full broadcast takes. It is zero until that is known.
+    pub(super) fn least(&self) -> Duration {
+        self.broadcasts.least()
+    }
+
+    /// The share of the air that pipes around here take. Links that have fallen take far more than was told.
+    pub(super) fn share_of_air(&self) -> f64 {
+        let share = |news: &PipeNews| if news.has_lost { 1.0 } else { f64::from(news.air) / news::AIR_STEPS };
+        self.news.iter().chain([&self.own_news]).map(share).sum()
+    }
+
+    /// The open pipes, each with the air of a full frame on its last hop and its least round trip.
+    pub(super) fn measured(&self) -> impl Iterator<Item = (NodeId, Duration, Duration)> {
+        let open = self.all().filter(|(_, pipe)| pipe.is_open);
+        open.filter_map(|(node, pipe)| Some((node, pipe.spacing()?, pipe.trip())))
+    }
+
+    /// Takes what a broadcast takes on a mesh, and the neighbours to which a pipe is `sought` even without bulk.
+    pub(super) fn follow_mesh(&mut self, flood: Option<FrameCost>, sought: NodeSet) {
+        (self.broadcasts.flood, self.sought) = (flood, sought);
     }
 
     /// When to poll again.
@@ -218,14 +244,15 @@ impl Pipes {
                 let broadcast = self.broadcasts.least();
                 tracing::trace!(from = from.0, ?gap, ?broadcast, "scout");
                 let answer = self.feeds.answer_scout(from, self.broadcasts.heard);
-                let is_quick =
-                    gap < medium.intervals.base_rate.packet_time(bytes).min(broadcast.mul_f64(FAST_SHARE));
+                let plain = medium.intervals.base_rate.packet_time(bytes).min(broadcast.mul_f64(FAST_SHARE));
+                let flood = self.broadcasts.flood.map_or(Duration::ZERO, |flood| flood.airtime(bytes));
+                let is_quick = gap < plain.max(flood.mul_f64(FAST_SHARE));
                 (is_quick && self.feeds.admit(arrived, medium.queue(arrived))).then_some(answer)
             }
             DirectKind::Question(question) => {
                 let answer = self.feeds.answer(arrived, from, question);
                 // A link that is fast one way needs no scout for the other.
-                let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.least().mul_f64(FAST_SHARE);
+                let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.cost().mul_f64(FAST_SHARE);
                 if self.is_allowed
                     && question.cost.is_some()
                     && answer.spacing.is_some_and(is_fast)
@@ -250,7 +277,7 @@ impl Pipes {
         let (most, intervals) = (self.most_window(medium), &medium.intervals);
         let slow = self
             .broadcasts
-            .least()
+            .cost()
             .max(intervals.base_rate.packet_time(intervals.frame_bytes))
             .mul_f64(FAST_SHARE);
         let Some(pipe) = &mut self.pipes[from.index()] else {
@@ -290,7 +317,7 @@ impl Pipes {
             let is_real = spacing + Duration::from_secs_f64(medium.delay.jitter()) < frame
                 || pipe.trip() < frame + medium.flight_time() * 2
                 || pipe.proved.is_some_and(|time| time < frame);
-            pipe.is_open = is_real && spacing < self.broadcasts.least().mul_f64(FAST_SHARE);
+            pipe.is_open = is_real && spacing < self.broadcasts.cost().mul_f64(FAST_SHARE);
             if pipe.is_open {
                 self.search.refund(self.broadcasts.least().saturating_sub(spacing) * pipe.sent);
                 self.review_at = now;

@@ -18,7 +18,7 @@ const FLYING_GAIN: f64 = 0.1;
 const FLYING_STEPS: f64 = 8.0;
 /// The air of its pipes fades over this time, and their share is told in so many steps.
 const AIR_MEMORY: Duration = ms(300);
-const AIR_STEPS: f64 = 255.0;
+pub const AIR_STEPS: f64 = 255.0;
 /// All its bulk pauses for this long after a link has fallen.
 const FALL_PAUSE: Duration = ms(200);
 /// A node tells for this long that it has lost a pipe.
@@ -103,10 +103,17 @@ impl Pipes {
             return;
         }
         let is_as_declared = medium.flight.is_as_slow_as_nominal(links.neighbours);
-        self.is_allowed =
-            medium.intervals.is_auto || is_as_declared || self.news.iter().any(|news| news.is_as_declared);
+        let is_mesh = self.broadcasts.flood.is_some();
+        self.is_allowed = medium.intervals.is_auto
+            || is_mesh
+            || is_as_declared
+            || self.news.iter().any(|news| news.is_as_declared);
         self.follow_links(now, medium, links);
-        self.search.advance(now, links.neighbours.len() + 1, self.broadcasts.is_strained());
+        self.search.advance(
+            now,
+            links.neighbours.len() + 1,
+            self.broadcasts.is_strained() && self.sought.is_empty(),
+        );
         self.review_at = now + REVIEW_GAP;
         // Frames on a link that has fallen hold up time-sensitive records, which then need the air to catch up.
         if let Some(at) = self.fallen_at.take() {
@@ -117,21 +124,15 @@ impl Pipes {
         self.air *=
             (-(now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(AIR_MEMORY)).exp();
         self.mean_flying += (f64::from(self.flying()) - self.mean_flying) * FLYING_GAIN;
-        let piped =
-            self.news.iter().chain([&self.own_news]).map(|news| f64::from(news.air) / AIR_STEPS).sum();
-        // Links that have fallen take far more than was told.
-        let has_lost = self.news.iter().chain([&self.own_news]).any(|news| news.has_lost);
-        let is_flooded = self.broadcasts.advance(now, medium, links, if has_lost { 1.0 } else { piped });
-        // The pacer goes by the gauge, which runs high and knows nothing of a flood's copies.
-        let charged = medium.airtime(links.rate(links.neighbours), medium.intervals.frame_bytes);
+        self.broadcasts.advance(now, medium);
+        // The pacer goes by the gauge, which runs high.
+        let charged = medium.charge(links.rate(links.neighbours), medium.intervals.frame_bytes);
         let copies = self.broadcasts.cost().div_duration_f64(charged).max(1.0);
-        if is_flooded {
-            medium.pacer.limit_air(copies.recip());
-        }
         let is_fed = self.feeds.advance(now);
         let has_pipe = self.all().any(|(_, pipe)| pipe.survey_at > Time::ZERO && !pipe.is_outdone)
             || self.feeds.granted_at().is_some_and(|at| now < at + BUSY_TIME);
-        if has_pipe || self.news.iter().any(|news| news.has_pipe) {
+        // A mesh that floods also routes.
+        if has_pipe || is_mesh || self.news.iter().any(|news| news.has_pipe) {
             self.search.note_pipe(now);
         }
         if !self.search.has_seen(now) {
@@ -165,7 +166,7 @@ impl Pipes {
         let unfed = links.neighbours.iter().filter(|node| !self.news[node.index()].is_fed[0]).count();
         let rest = 1.0 - (1.0 - medium.tuning.pipe_rest) * (FEW_LISTENERS / unfed as f64).min(1.0);
         medium.left_by_pipes =
-            least_price.map(|_| if self.has_critical { f64::INFINITY } else { rest / copies });
+            least_price.map(|_| if self.has_critical && !is_mesh { f64::INFINITY } else { rest / copies });
 
         // While pipes leave air unused, broadcasts may have it for all that this node's own do not bring.
         let next_hops = self.ways.next_hops();
@@ -173,7 +174,13 @@ impl Pipes {
         let candidates = if least_price.is_some() { links.neighbours } else { reached };
         let fed =
             |class: usize| candidates.iter().filter(|node| self.news[node.index()].is_fed[class]).collect();
-        self.piping = Piping { is_in_use: true, fed: [fed(0), fed(1)], may_trickle: false, next_hops };
+        // One flood takes the air of many pipes' frames, so whoever is fed at all gets mission-critical records that way too.
+        self.piping = Piping {
+            is_in_use: true,
+            fed: [fed(0), fed(usize::from(!is_mesh))],
+            may_trickle: false,
+            next_hops,
+        };
 
         self.own_news = PipeNews {
             price: price.map(Cost::of),

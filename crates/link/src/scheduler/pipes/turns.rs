@@ -102,7 +102,7 @@ impl Pipes {
                     let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
                     let seems_fast = pipe
                         .spacing()
-                        .is_some_and(|spacing| spacing < self.broadcasts.least().mul_f64(FAST_SHARE));
+                        .is_some_and(|spacing| spacing < self.broadcasts.cost().mul_f64(FAST_SHARE));
                     let frames = match () {
                         () if pipe.is_open => PROBE_FRAMES.min(window - flying),
                         () if seems_fast && flying + proof <= self.most_window(medium) => proof,
@@ -149,17 +149,23 @@ impl Pipes {
         if !self.is_allowed || most < 2 || medium.flight_time() * 4 > medium.intervals.full_frame * most {
             return None;
         }
+        // Beside pipes, broadcasts would not show what they take.
+        if medium.first_share.is_some() {
+            return None;
+        }
         // A scout that collides is tried again after ever longer waits, and this node's records wait behind it.
-        if medium.delay.queue(now) > medium.queue_target() {
+        // But floods may keep up a queue until unicast has been measured.
+        if medium.delay.queue(now) > medium.queue_target() && self.sought.is_empty() {
             return None;
         }
         let nodes = links.served() & (links.neighbours - self.all().map(|(node, _)| node).collect());
-        let relays = if medium.is_busy { self.ways.relays(nodes, &self.news) } else { Default::default() };
+        let [relays, on_way] =
+            if medium.is_busy { self.ways.relays(nodes, &self.news) } else { Default::default() };
         // Before pipes have been seen, only those search who have a backlog.
         let sharers = links.neighbours.len() as u32 + 1;
         let round =
             scout_air(medium) * if self.is_in_use(now) { sharers } else { sharers.min(medium.bidders) };
-        self.search.next(now, nodes, relays, round)
+        self.search.next(now, nodes, [relays, on_way | self.sought], round)
     }
 
     /// What a full frame of a pipe is expected to take.

@@ -117,8 +117,12 @@ impl Grid {
         let [short, lone] = [nodes, 1].map(|nodes| Self::unshared(intervals, nodes, 0, tuning));
         let homes = (short.nodes * short.home) as f64;
         let round = ((homes / tuning.long_home_share) as i64).min(longest.as_micros() as i64);
-        let round = round.min(short.nodes * lone.cell);
-        if round as f64 <= short.round_micros() as f64 * LEAST_LENGTHENING || short.home == LEAST_HOME {
+        let round = match intervals.mesh {
+            Some(_) => longest.as_micros() as i64,
+            None if short.home == LEAST_HOME => return None,
+            None => round.min(short.nodes * lone.cell),
+        };
+        if round as f64 <= short.round_micros() as f64 * LEAST_LENGTHENING {
             return None;
         }
         // Each cell has a body of about a frame.

@@ -167,12 +167,16 @@ impl Slots {
         let calm = calm.filter(|_| !links.schema.is_large());
         let may_open = self.team.len() <= MOST_SERIAL_NODES || calm.is_some();
         self.is_serial = may_open && slowness == 0 && self.serial.holds(now);
-        let has_table = self.hidden.advance(now, links);
+        // No slot keeps the copies of a flood apart.
+        let has_table = self.hidden.advance(now, links) && links.intervals.mesh.is_none();
         // Where the radio keeps frames apart, they had better stay as they are and be fewer.
         let slowness = if has_table { slowness } else { 0 };
         // Far nodes that shared slots would overfill a serial radio's one channel.
         let may_share = links.schema.is_large() || !self.serial.holds(now);
         let longest = calm.filter(|_| !has_table || self.is_serial).unwrap_or_default();
+        self.intervals.mesh = links.intervals.mesh;
+        let longest =
+            if has_table { longest } else { longest.max(self.intervals.mesh_round(links.heard.len() + 1)) };
         if (self.may_share, self.longest_round, self.grid.slowness) != (may_share, longest, slowness) {
             (self.may_share, self.longest_round) = (may_share, longest);
             self.change_grid(now, slowness);

@@ -1,0 +1,218 @@
+//! Finds out that a mesh repeats each broadcast at every radio, and what that takes of the channel.
+//!
+//! Nodes get each frame once, so the copies show only as time in which frames wait and nothing arrives. Other things look alike:
+//!
+//! | look-alike | what rules it out |
+//! | --- | --- |
+//! | A slow channel, or jitter | The gaps between frames, in each [`Sample`]. |
+//! | Hidden nodes, and pipes | Neighbours tell of them. |
+//! | Teammates out of range | While there are any, it takes more samples, and more copies. |
+//! | Other traffic | A channel that has lately carried frames at the cost of one copy has no flood. |
+//!
+//! Invariant: a finding ends as soon as the channel carries frames at that cost, or they do not wait for the copies.
+
+use std::time::Duration;
+
+use rille_types::{NodeId, NodeSet, Time};
+use rille_wire::intervals::ms;
+use rille_wire::rate::{FrameCost, PACKET_HEADER_BYTES, Rate};
+
+use super::USUAL_BYTES;
+use super::sample::{Broadcast, STEPS, Sample, Taken};
+use crate::Links;
+
+/// A flood has at least this many copies. Beside teammates out of hearing it must have this many for each radio.
+const LEAST_COPIES: f64 = 2.0;
+const SURE_COPIES: f64 = 0.5;
+/// A channel that has carried frames at fewer copies than this has no flood for so long.
+const PLAIN_COPIES: f64 = 1.4;
+const PLAIN_MEMORY: Duration = Duration::from_secs(60);
+/// It takes this many samples, and more in proportion while teammates are out of hearing, up to the second number.
+const SAMPLES: [f64; 2] = [2.0, 8.0];
+/// They count for this long. One counts by the queue in which its frames stand, in multiples of this, within these bounds.
+const SAMPLE_MEMORY: Duration = Duration::from_secs(10);
+const JAM: Duration = ms(25);
+const WEIGHTS: [f64; 2] = [0.4, 4.5];
+/// It counts once at least if it has no jitter, all teammates are heard, and losses leave no more than this factor in doubt.
+const CLEAR_LOSS: f64 = 1.15;
+/// Behind jitter, one copy is not taken to go at over this many times the nominal rate.
+const JITTERY_RATE: f64 = 2.0;
+/// Each that shows none leaves this share of the evidence.
+const KEPT: f64 = 0.85;
+/// A flood of a full frame that would take less than this does no harm before it is found.
+const HARMLESS: Duration = ms(5);
+/// The air of unicast is only roughly known. It may take this share of a sample before a finding, and this afterwards.
+const MOST_UNICAST: [f64; 2] = [0.5, 0.1];
+/// The weight of a further sample in a finding.
+const GAIN: f64 = 0.08;
+/// Samples show only the sum of frames' overhead and bytes. The first is taken to be the air of as many bytes as cross in this time, within these bounds.
+const USUAL_OVERHEAD: Duration = Duration::from_micros(300);
+const OVERHEAD_BYTES: [usize; 2] = [100, 450];
+/// A node that a neighbour hears is hidden if it has not been heard here for this long.
+const HIDDEN_TIME: Duration = Duration::from_secs(5);
+/// What a neighbour has told counts for this long.
+const TOLD_MEMORY: Duration = Duration::from_secs(30);
+
+pub struct Flood {
+    sample: Sample,
+    /// How many samples have shown a flood, and when the last did.
+    evidence: (f64, Time),
+    plain_until: Time,
+    /// Their frames and bytes, and the seconds that one radio's copies of those took. Older ones fade.
+    sums: [f64; 3],
+    is_found: bool,
+    /// A frame's overhead, in bytes.
+    overhead_bytes: usize,
+    /// Whether this boot has yet to find a flood or to rule one out.
+    pub is_in_doubt: bool,
+    /// What each neighbour has found, and until when that counts. A node that has met pipes first gets no sample of its own.
+    told: Vec<(Duration, Time)>,
+}
+
+impl Flood {
+    pub fn new(size: usize) -> Self {
+        Self {
+            sample: Sample::default(),
+            evidence: (0.0, Time::ZERO),
+            plain_until: Time::ZERO,
+            sums: [0.0; 3],
+            is_found: false,
+            overhead_bytes: OVERHEAD_BYTES[0],
+            is_in_doubt: true,
+            told: vec![Default::default(); size],
+        }
+    }
+
+    /// What this node has found one radio's copies of a frame of the [usual size](USUAL_BYTES) to take.
+    pub fn found(&self) -> Option<Duration> {
+        let ([frames, bytes, time], overhead) =
+            (self.sums, (self.overhead_bytes + PACKET_HEADER_BYTES) as f64);
+        self.is_found.then(|| {
+            Duration::from_secs_f64(time * (overhead + USUAL_BYTES as f64) / (frames * overhead + bytes))
+        })
+    }
+
+    /// What a flood among so many `radios` takes: by that, or else by the median of the neighbours' findings. Those are not passed on, or a
+    /// mistake could go round for good.
+    pub fn cost(&self, now: Time, radios: usize) -> Option<FrameCost> {
+        let told = || {
+            let mut told: Vec<_> = self.told.iter().filter(|(_, until)| now < *until).collect();
+            told.sort_unstable();
+            told.get(told.len() / 2).map(|(air, _)| *air)
+        };
+        Some(self.cost_of(self.found().or_else(told)? * radios as u32))
+    }
+
+    /// The cost at which a frame of the usual size takes `air`.
+    fn cost_of(&self, air: Duration) -> FrameCost {
+        let rate =
+            Rate::of_bytes(self.overhead_bytes + PACKET_HEADER_BYTES + USUAL_BYTES, air).max(Rate::SLOWEST);
+        FrameCost { overhead: rate.bytes_time(self.overhead_bytes), rate }
+    }
+
+    pub fn take_finding(&mut self, now: Time, from: NodeId, air: Duration) {
+        if now >= self.plain_until {
+            self.told[from.index()] = (air, now + TOLD_MEMORY);
+        }
+    }
+
+    /// Forgets what was judged against another rate.
+    pub fn retime(&mut self) {
+        (self.plain_until, self.is_in_doubt) = (Time::ZERO, true);
+    }
+
+    /// Whether a recent sample has shown a flood.
+    pub fn is_suspected(&self) -> bool {
+        self.evidence.0 > WEIGHTS[0] / f64::from(STEPS) / 2.0
+    }
+
+    /// Notes a broadcast, of which one copy takes `once`.
+    pub fn note(&mut self, links: &Links, frame: Broadcast, once: FrameCost) {
+        let (now, radios) = (frame.at, links.heard.len() + 1);
+        if now < self.plain_until || !self.sample.push(frame) {
+            return;
+        }
+        // Single frames then seem faster than they are.
+        let has_jitter = self.sample.has_jitter();
+        let believed = links.intervals.base_rate.times(JITTERY_RATE);
+        let once = FrameCost { rate: if has_jitter { once.rate.min(believed) } else { once.rate }, ..once };
+        self.overhead_bytes = once.rate.bytes_in(USUAL_OVERHEAD).clamp(OVERHEAD_BYTES[0], OVERHEAD_BYTES[1]);
+        let (sample, unit) = (&self.sample, self.cost_of(ms(1)));
+        let (Taken { most, measured, is_bunched }, queue) = (sample.taken(unit), sample.queue());
+        let air = sample.air(unit);
+        let one_copy = sample.plain_air(once) / air;
+        let is_refuted = self.cost(now, radios).is_some_and(|cost| sample.refutes(cost));
+        tracing::trace!(
+            most,
+            measured,
+            one_copy,
+            ?queue,
+            is_refuted,
+            radios,
+            unicast = sample.unicast_share(),
+            evidence = self.evidence.0,
+            "sample"
+        );
+        // One copy is only known to take no more than `once`, and a pair's flood is within the error of a sample.
+        let is_plain = most < one_copy * PLAIN_COPIES && queue < JAM && measured.is_none();
+        let is_explained = self
+            .found()
+            .is_some_and(|air| (air * radios as u32).div_duration_f64(ms(1)) < one_copy * PLAIN_COPIES);
+        if is_explained {
+            (self.is_found, self.evidence.0) = (false, 0.0);
+        }
+        if is_refuted || is_plain {
+            let plain_until = if radios > 2 || is_refuted { now + PLAIN_MEMORY } else { now };
+            *self = Self {
+                plain_until,
+                is_in_doubt: self.is_in_doubt && radios <= 2,
+                ..Self::new(self.told.len())
+            };
+            return;
+        }
+        let least_flood = once.times(radios as f64);
+        self.is_in_doubt = self.is_in_doubt
+            && (radios <= 2
+                || least_flood.airtime(links.intervals.frame_bytes) > HARMLESS
+                    && !has_jitter
+                    && !has_hidden(now, links)
+                    && !sample.refutes(least_flood));
+        let absent = (links.members.len() + 1) as f64 / radios as f64;
+        let least = LEAST_COPIES.max(if absent > 1.0 { radios as f64 * SURE_COPIES } else { 0.0 });
+        let is_sound =
+            sample.unicast_share() < MOST_UNICAST[usize::from(self.is_found)] && !has_hidden(now, links);
+        let is_clear = !has_jitter && absent <= 1.0 && sample.plain_air(once) < sample.air(once) * CLEAR_LOSS;
+        let weight = queue.div_duration_f64(JAM).clamp(if is_clear { 1.0 } else { WEIGHTS[0] }, WEIGHTS[1])
+            / f64::from(STEPS);
+        if is_sound && is_bunched {
+            self.evidence.0 = (self.evidence.0 - weight).max(0.0);
+            self.is_found &= self.evidence.0 > 0.0;
+        }
+        let Some(taken) = measured.filter(|taken| is_sound && (self.is_found || *taken >= one_copy * least))
+        else {
+            self.evidence.0 *= if self.is_found { 1.0 } else { KEPT };
+            return;
+        };
+        if !self.is_found && now > self.evidence.1 + SAMPLE_MEMORY {
+            (self.evidence.0, self.sums) = Default::default();
+        }
+        self.evidence = ((self.evidence.0 + weight).min(SAMPLES[1] * 2.0), now);
+        // Without a queue, a wait may be jitter, and a higher cost would only leave more air idle.
+        if queue < JAM / 2 && self.found().is_some_and(|air| air * (radios as u32) < ms(1).mul_f64(taken)) {
+            return;
+        }
+        // While a queue grows its frames seem cheap, and while it drains dear, so each frame counts the same.
+        let [frames, bytes] = sample.totals();
+        for (sum, new) in self.sums.iter_mut().zip([frames, bytes, air * taken / radios as f64]) {
+            *sum = *sum * (1.0 - GAIN) + new;
+        }
+        self.is_found |= self.evidence.0 >= (SAMPLES[0] * absent).min(SAMPLES[1]);
+    }
+}
+
+/// Whether neighbours hear nodes that this one does not. Their frames would pass for copies. A jam only breaks links for moments.
+fn has_hidden(now: Time, links: &Links) -> bool {
+    let around = links.heard.iter().fold(NodeSet::EMPTY, |all, node| all | links.session(node).hears);
+    let is_hidden = |node| links.last_heard(node).is_none_or(|at| at + HIDDEN_TIME < now);
+    ((around & links.members) - links.heard).iter().any(is_hidden)
+}

@@ -1,0 +1,269 @@
+//! Broadcasts on a mesh that routes, where each radio repeats each of them. `journal/floods.md` has the runs.
+//!
+//! 1. [`Flood`] finds out that this is such a mesh, and what a flood takes.
+//! 2. [`Fanout`] says what a unicast copy for each neighbour would take. Where that is less, frames leave so.
+//! 3. The cost of the cheaper goes into the radio's [`Intervals`](rille_wire::intervals::Intervals), by which all else is planned.
+//! 4. The pacer holds bulk to that, and the [`MeshBudget`] all other frames.
+//!
+//! Invariant: a broadcast is charged with all its copies, whoever sends those.
+
+mod budget;
+mod fanout;
+mod flood;
+mod sample;
+
+use std::time::Duration;
+
+use rille_types::{NodeSet, Time};
+use rille_wire::intervals::ms;
+use rille_wire::rate::{FrameCost, PACKET_HEADER_BYTES, Rate};
+use rille_wire::{Cost, Draft, Item, Schedule};
+
+use self::budget::MeshBudget;
+use self::fanout::Fanout;
+use self::flood::Flood;
+use self::sample::Broadcast;
+use super::pipes::Pipes;
+use super::{Grant, Heard, Medium, Reason, Reports, Sent};
+use crate::Links;
+
+const REVIEW_GAP: Duration = ms(20);
+/// No radio is taken to need less beside a frame's bytes.
+const LEAST_OVERHEAD: Duration = Duration::from_micros(200);
+const WORST_LOSS: f64 = 0.8;
+/// The two ways are compared by a frame with a pose and feedback.
+const USUAL_BYTES: usize = 150;
+/// The other way, or another cost, is taken up once it differs by this factor.
+const CHANGE: f64 = 1.2;
+/// While a flood is neither found nor ruled out, all bulk begins with this share of the air that floods would leave it.
+const FIRST_SHARE: f64 = 0.3;
+/// That doubles in the first time, and in the second while samples show a flood.
+const DOUBLING_TIMES: [Duration; 2] = [ms(500), ms(2000)];
+/// A boot that is this much older than this one has had the time for that.
+const SENIOR_TIME: Duration = ms(3000);
+/// Bulk fills a frame only up to this many times that share, and on a mesh until its copies take this long. It may always have this many bytes.
+const FIRST_FRAMES: f64 = 3.0;
+const LONGEST_FRAME: Duration = ms(20);
+const LEAST_BYTES: usize = 400;
+/// A finding is told in one frame of so many.
+const TOLD_EVERY: u8 = 4;
+/// Only floods reach strangers. They get this share of the air while nodes meet, and this while any teammate is away.
+const MEETING_SHARE: f64 = 0.3;
+const SEEKING_SHARE: f64 = 0.03;
+
+pub struct Mesh {
+    flood: Flood,
+    fanout: Fanout,
+    budget: MeshBudget,
+    /// The air that unicast has taken since the last broadcast.
+    unicast: Duration,
+    /// As of the last review: what a flood takes, whether frames are fanned out in its place, and what they are charged.
+    flood_cost: Option<FrameCost>,
+    is_fanning: bool,
+    pub cost: Option<FrameCost>,
+    /// The worst share of floods that a neighbour was losing.
+    loss: f64,
+    /// What [`FIRST_SHARE`] has grown to.
+    first_share: f64,
+    reviewed_at: Time,
+    flooded_at: Time,
+}
+
+impl Mesh {
+    pub fn new(size: usize, now: Time) -> Self {
+        Self {
+            flood: Flood::new(size),
+            fanout: Fanout::new(size),
+            budget: MeshBudget::default(),
+            unicast: Duration::ZERO,
+            flood_cost: None,
+            is_fanning: false,
+            loss: 0.0,
+            first_share: FIRST_SHARE,
+            cost: None,
+            reviewed_at: now,
+            flooded_at: Time::ZERO,
+        }
+    }
+
+    pub fn retime(&mut self) {
+        self.flood.retime();
+    }
+
+    /// Follows the findings, the neighbours and the pipes.
+    pub fn advance(&mut self, now: Time, medium: &mut Medium, links: &Links, pipes: &mut Pipes) {
+        if now < self.reviewed_at + REVIEW_GAP {
+            return;
+        }
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        self.unicast += elapsed.mul_f64(pipes.share_of_air());
+        let radios = links.heard.len() + 1;
+        let flood = self.flood.cost(now, radios);
+        // In an outage the costs stay, since the neighbours will be back.
+        if links.heard.is_empty() && flood.is_some() {
+            return;
+        }
+        self.flood_cost = flood;
+        medium.first_share = self.first_share(medium, radios, elapsed);
+        medium.pacer.earns_by_reports = flood.is_none() && medium.first_share.is_none();
+        let Some(flood) = flood else {
+            (self.is_fanning, self.cost) = (false, None);
+            return pipes.follow_mesh(None, NodeSet::EMPTY);
+        };
+        if self.cost.is_none() {
+            // Listeners see only a part of the copies that wait.
+            medium.pacer.pauses.drain(now, medium.queue(now) * 2);
+        }
+        pipes.measured().for_each(|(node, spacing, trip)| self.fanout.note_pipe(now, node, spacing, trip));
+        pipes.follow_mesh(Some(flood), self.fanout.sought(now, links.neighbours));
+        self.choose(now, links, flood);
+    }
+
+    /// The share of the air for all bulk, while it is not known whether so many `radios` repeat it.
+    fn first_share(&mut self, medium: &Medium, radios: usize, elapsed: Duration) -> Option<f64> {
+        self.flood.is_in_doubt &= self.flood_cost.is_none() && self.first_share < radios as f64 * 2.0;
+        if !self.flood.is_in_doubt || radios <= 2 {
+            return None;
+        }
+        let is_held = self.flood.is_suspected();
+        if medium.is_busy {
+            self.first_share *=
+                elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_held)]).min(1.0).exp2();
+        }
+        Some(self.first_share / radios as f64).filter(|share| *share < 1.0)
+    }
+
+    /// Takes the cheaper of a `flood` and a copy for each neighbour.
+    fn choose(&mut self, now: Time, links: &Links, flood: FrameCost) {
+        let frame_bytes = links.intervals.frame_bytes;
+        // Radios repeat a unicast frame that is lost, but a lost broadcast takes further floods.
+        if !self.is_fanning {
+            self.loss =
+                links.neighbours.iter().map(|node| links.losses.stray_share(node)).fold(0.0, f64::max);
+        }
+        let most = flood
+            .airtime(USUAL_BYTES)
+            .mul_f64((1.0 + self.loss) * if self.is_fanning { CHANGE } else { 1.0 });
+        let fanout =
+            self.fanout.cost(now, links.heard, frame_bytes).filter(|it| it.airtime(USUAL_BYTES) < most);
+        self.is_fanning = fanout.is_some();
+        let cost = fanout.unwrap_or(flood);
+        let is_near = |before: FrameCost, bytes| {
+            (CHANGE.recip()..CHANGE).contains(&cost.airtime(bytes).div_duration_f64(before.airtime(bytes)))
+        };
+        if !self.cost.is_some_and(|before| is_near(before, USUAL_BYTES) && is_near(before, frame_bytes)) {
+            let [flood, air] = [flood, cost].map(|it| it.airtime(USUAL_BYTES));
+            tracing::debug!(?flood, ?air, self.is_fanning, "a mesh repeats broadcasts");
+            self.cost = Some(cost);
+        }
+    }
+
+    /// Fits a `grant` to what its frame will take.
+    pub fn shape(&self, now: Time, medium: &Medium, links: &Links, grant: &mut Grant) {
+        if let Some(cost) = self.cost {
+            grant.bytes = grant.bytes.min(cost.rate.bytes_in(LONGEST_FRAME).max(LEAST_BYTES));
+            // The budget may leave this node no home frames.
+            (grant.reports, grant.fanned) = (Reports::Always, self.addressees(now, links));
+        } else if let Some(share) = medium.first_share.filter(|_| grant.takes_bulk) {
+            let bytes = medium.intervals.frame_bytes as f64 * share * FIRST_FRAMES;
+            grant.bytes = grant.bytes.min((bytes as usize).max(LEAST_BYTES));
+        }
+    }
+
+    /// Those who get a copy each of a frame that leaves now. If that is nobody, it is broadcast.
+    fn addressees(&self, now: Time, links: &Links) -> NodeSet {
+        let Some(flood) = self.flood_cost.filter(|_| self.is_fanning && !links.heard.is_empty()) else {
+            return NodeSet::EMPTY;
+        };
+        let round = flood.airtime(USUAL_BYTES) * (links.heard.len() as u32 + 1);
+        let is_flooded = match () {
+            () if links.is_greeting(now) => now >= self.flooded_at + round.div_f64(MEETING_SHARE),
+            () => {
+                !links.neighbours.covers(links.members)
+                    && now >= self.flooded_at + round.div_f64(SEEKING_SHARE)
+            }
+        };
+        // One that has left may be back at any moment.
+        let known = links.usual(now).iter().filter(|node| links.peer(*node).session.is_some());
+        known.filter(|_| !is_flooded).collect()
+    }
+
+    /// Adds this node's finding to the frame of this `count`, and marks that if it `is_fanned` out.
+    pub fn fill(&self, count: u8, is_fanned: bool, draft: &mut Draft) {
+        if is_fanned {
+            draft.push(&Item::Schedule(Schedule::Fanned));
+        }
+        if let Some(cost) = self.flood.found().filter(|_| count.is_multiple_of(TOLD_EVERY)) {
+            draft.push(&Item::Schedule(Schedule::Flood(Cost::of(cost))));
+        }
+    }
+
+    /// From when a frame may leave that is not for bulk or for a stream's new record.
+    pub fn open_at(&self) -> Time {
+        self.budget.open_at()
+    }
+
+    /// Notes a frame of this node's. A full one takes at `least` so long.
+    pub fn sent(
+        &mut self,
+        now: Time,
+        (medium, links): (&Medium, &Links),
+        least: Duration,
+        grant: &Grant,
+        sent: &Sent,
+    ) {
+        let bytes = sent.frame.len();
+        if self.cost.is_some() && grant.reason != Reason::Bulk {
+            let air = links.intervals.mesh_airtime(bytes - sent.record_bytes[1]);
+            self.budget.spend(now, air, medium.queue(now), Some(links.heard.len() + 1));
+        }
+        if grant.fanned.is_empty() {
+            self.flooded_at = now;
+        }
+        let frame = Broadcast { at: now, bytes, loss: 0.0, times: None, unicast: Duration::ZERO };
+        self.note(medium, links, least, frame, !grant.fanned.is_empty());
+    }
+
+    /// Notes another node's, which took `wait` longer than its quickest. Without that it may be a replay, and only takes air.
+    pub fn hear(
+        &mut self,
+        (medium, links): (&Medium, &Links),
+        least: Duration,
+        heard: &Heard,
+        wait: Option<Duration>,
+    ) {
+        let Heard { from, arrived, bytes, .. } = *heard;
+        for item in heard.items.iter().filter(|_| wait.is_some()) {
+            if let Item::Schedule(Schedule::Flood(overhead)) = *item {
+                self.flood.take_finding(arrived, from, overhead.time());
+            }
+        }
+        // A team that has been running has got past its doubt, and tells of any flood.
+        let is_senior = || links.session(from).stamp - Time::ZERO > arrived - links.born + SENIOR_TIME;
+        if wait.is_some() && heard.bulk_bytes() * 2 > links.intervals.frame_bytes && is_senior() {
+            self.first_share = f64::INFINITY;
+        }
+        if self.cost.is_some() {
+            let air = links.intervals.mesh_airtime(bytes.saturating_sub(heard.bulk_bytes()));
+            self.budget.spend(arrived, air, medium.queue(arrived), None);
+        }
+        let times = wait.map(|wait| (wait + links.intervals.top_rate.packet_time(bytes), wait));
+        let loss = links.losses.share(from).min(WORST_LOSS);
+        let frame = Broadcast { at: arrived, bytes, loss, times, unicast: Duration::ZERO };
+        self.note(medium, links, least, frame, heard.is_fanned());
+    }
+
+    fn note(&mut self, medium: &Medium, links: &Links, least: Duration, frame: Broadcast, is_fanned: bool) {
+        if is_fanned {
+            self.unicast += links.intervals.mesh_airtime(frame.bytes);
+        } else if medium.intervals.broadcast {
+            let measured = Rate::of_bytes(medium.intervals.frame_bytes + PACKET_HEADER_BYTES, least);
+            let rate = if least.is_zero() { medium.intervals.base_rate } else { measured };
+            let once = FrameCost {
+                overhead: medium.overhead().max(LEAST_OVERHEAD),
+                rate: rate.times(medium.capacity()),
+            };
+            self.flood.note(links, Broadcast { unicast: std::mem::take(&mut self.unicast), ..frame }, once);
+        }
+    }
+}
