@@ -157,6 +157,13 @@ impl Node {
             }
             check_name("a task's name", task)?;
         }
+        // Even a call that waits saves its ending or its name.
+        if !request.tasks().is_empty() && self.store.lacks_room_for_rounds() {
+            return Err(Refusal::DiskFull(format!(
+                "the disk has no room for calls about tasks. {}",
+                self.why_full()
+            )));
+        }
         let is_new =
             |task: &String| !self.claims.machine.has_task(task) && !self.claims.machine.is_closed(task);
         if request.is_claim() && request.tasks().iter().any(is_new) {
@@ -474,6 +481,9 @@ impl Node {
         let mut pending = self.claims.machine.pending();
         for call in &mut pending {
             call.waiting_for &= self.schema.team.everyone();
+            if self.store.lacks_room_for_rounds() {
+                (call.reason, call.waiting_for) = ("this node's disk is full".into(), NodeSet::EMPTY);
+            }
             call.is_saved &= call.request.task().is_some_and(|task| self.is_ending_synced(task));
         }
         pending.extend(self.claims.withheld.iter().filter_map(|call| self.claims.open.get(call)).map(

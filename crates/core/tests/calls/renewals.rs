@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rille_claims::{Outcome, Request};
-use rille_core::{Node, Notice};
+use rille_core::{Node, Notice, Refusal};
 use rille_log::SimDisk;
 use rille_types::NodeId;
 
@@ -34,6 +34,11 @@ fn ask(team: &mut Script, requests: impl IntoIterator<Item = Request>) -> Option
 fn hold(team: &mut Script, tasks: usize, length: usize) -> usize {
     team.reboot(0);
     team.run(3);
+    claim_names(team, tasks, length)
+}
+
+/// The same without a reboot first.
+fn claim_names(team: &mut Script, tasks: usize, length: usize) -> usize {
     let name = |number| format!("{number:x<length$}");
     let claim =
         |first| ask(team, (first..tasks.min(first + 100)).map(name).map(Request::Claim)).unwrap().len();
@@ -109,6 +114,11 @@ fn renewals_wait_for_room_while_a_program_takes_all_that_is_freed() {
             }
             let said: String = full.clone().map(|node| problems(team, node)).collect();
             assert!(said.contains("Claims wait"), "{budget:?}: {said}");
+            if full.start == 0 {
+                let ending =
+                    team.nodes[0].claim_until_saved(team.now, Request::Complete(format!("{:x<20}", 0)));
+                assert!(matches!(ending, Err(Refusal::DiskFull(_))), "{budget:?}");
+            }
             team.disks.iter().for_each(|disk| disk.set_capacity(None));
             team.run(30);
             raised(
@@ -142,6 +152,19 @@ fn renewals_fit_beside_more_names_than_would_now_be_admitted() {
     team.run(10);
     team.disks.iter().for_each(|disk| disk.set_capacity(Some(disk.used().max(12 * MIB))));
     reboot_often(team, 7800, 3);
+}
+
+#[test]
+fn names_leave_room_for_a_retirement_on_disks_that_are_full_of_owed_records() {
+    let team = &mut team_on_disks(4, None, 16 * MIB);
+    team.run(3);
+    team.in_range[3] = false;
+    team.fill(0);
+    team.run(5);
+    assert!((500..8000).contains(&claim_names(team, 8000, 242)));
+    assert_eq!(ask(team, [Request::Retire(NodeId(3))]), Some(vec![Outcome::Done]));
+    team.run(30);
+    assert_eq!(ask(team, [Request::Claim("next".into())]), Some(vec![Outcome::Granted { fence: 1 }]));
 }
 
 #[test]

@@ -57,8 +57,11 @@ impl Store {
 
     /// Their checkpoints must be rewritten without the part of the reserve that is only for commits. Between rewrites they take half
     /// as much, beside the whole reserve and the tail's room, or no segment is sealed. A few names fit in any case.
+    ///
+    /// Records that must stay count once room is short. Adding them up takes long.
     fn disk_for_names(&self) -> u64 {
-        let (disk, kept) = (self.log.share_of_disk(), self.log.kept_reserve());
+        let lasting = if self.log.is_disk_the_limit() && self.is_tight(0) { self.lasting_bytes() } else { 0 };
+        let (disk, kept) = (self.log.share_of_disk().saturating_sub(lasting), self.log.kept_reserve());
         disk.saturating_sub(kept).min(disk.saturating_sub(3 * kept).saturating_mul(2).max(kept)).max(disk / 8)
     }
 
