@@ -22,6 +22,8 @@ Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kest
 
 ## Worse than 0.8.0
 
+The named bugs have since been mended: see [rounds-wait-for-room.md](rounds-wait-for-room.md) and [the test's correction](test-corrections.md#a-first-log-that-is-shown-a-made-up-floor).
+
 - Renewing held tasks at every reboot ends a shared fencing number, which is a wrong answer. But it can take down a node whose disk is full or far below its budget, or that 0.8.0 has filled with names. Three tests show that. A renewal should wait for room.
 - A lone voter or a relay that has once lost its disk doubts its settings again at each start.
 - `disks-9106043` and `disks-9100009`, and the costs in the changelog.
