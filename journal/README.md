@@ -142,6 +142,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [pipes](pipes.md) | How is a broadcast radio to use all its fast links? |
 | [hubs](hubs.md) | How do many writers share a radio without broadcast? |
 | [auto-start](auto-start.md) | What is sent while a radio's rate is unknown, or has just fallen? |
+| [auto-evidence](auto-evidence.md) | For which channel, listener and burst does a measured rate count? |
 | [paths](paths.md) | Which address and interface does a frame take? | The way back, and every other in turn until the teammate hears it. |
 | [addresses](addresses.md) | How do IPv6, host names and unlisted nodes work? |
 | [fast-links](fast-links.md) | What limits a cable, and a good link beside a slow one? |

@@ -12,7 +12,8 @@ use crate::access::{Arbiter, Medium, NEVER_NS, arbiter};
 use crate::links::Links;
 use crate::queues::Queues;
 use crate::routing::Journey;
-use crate::{Mischief, Routing, Settings, Speed};
+use crate::shaper::Bucket;
+use crate::{Mischief, Routing, Settings, Shaper, Speed};
 
 /// What a node gives to its radio.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +93,8 @@ pub struct Transmission<Tag> {
 struct Straggler<Tag> {
     to: NodeId,
     frame: Arc<Frame<Tag>>,
+    /// Whether it has passed the listener's shaper.
+    is_shaped: bool,
 }
 
 /// The channel that a team shares. At first everybody has power and hears everybody.
@@ -110,6 +113,9 @@ pub struct Channel<Tag> {
     last_arrival: Vec<Time>,
     /// The nodes whose frames take longer, in both directions, and by how much.
     detours: BTreeMap<NodeId, Duration>,
+    /// The shapers of the frames that leave a node, and of those that arrive at one.
+    uplinks: BTreeMap<NodeId, Bucket>,
+    downlinks: BTreeMap<NodeId, Bucket>,
 }
 
 impl<Tag: Clone + Send + Sync + 'static> Channel<Tag> {
@@ -130,7 +136,15 @@ impl<Tag: Clone + Send + Sync + 'static> Channel<Tag> {
             stragglers_made: 0,
             last_arrival: vec![Time::ZERO; nodes],
             detours: BTreeMap::new(),
+            uplinks: BTreeMap::new(),
+            downlinks: BTreeMap::new(),
         }
+    }
+
+    /// Puts a shaper between some nodes and the channel, in place of any that they had in that direction.
+    pub fn add_shaper(&mut self, shaper: Shaper) {
+        self.uplinks.extend(shaper.from.iter().map(|node| (node, Bucket::new(shaper))));
+        self.downlinks.extend(shaper.to.iter().map(|node| (node, Bucket::new(shaper))));
     }
 
     /// Says which nodes are in range of `from`. The other direction is not changed.
@@ -238,9 +252,13 @@ impl<Tag: Clone + Send + Sync + 'static> Channel<Tag> {
             return Some(Event::Sent(sent));
         }
         loop {
-            let Straggler { to, frame } =
-                self.stragglers.first_entry().filter(|held| held.key().0 <= now)?.remove();
-            if self.medium.links.powered.contains(to) {
+            let ((due, _), Straggler { to, frame, is_shaped }) =
+                self.stragglers.first_entry().filter(|held| held.key().0 <= now)?.remove_entry();
+            if let Some(bucket) = self.downlinks.get_mut(&to).filter(|_| !is_shaped) {
+                if let Some(due) = bucket.pass(due, self.medium.settings.packet_bytes(&frame.payload)) {
+                    self.hold_until(due, Straggler { to, frame, is_shaped: true });
+                }
+            } else if self.medium.links.powered.contains(to) {
                 return Some(Event::Straggler { to, frame });
             }
         }
@@ -252,7 +270,14 @@ impl<Tag: Clone + Send + Sync + 'static> Channel<Tag> {
 
     fn delivers_at_once(&self) -> bool {
         let Settings { latency, jitter, mischief, .. } = self.medium.settings;
-        (latency + jitter).is_zero() && mischief == Mischief::default() && self.detours.is_empty()
+        (latency + jitter).is_zero()
+            && mischief == Mischief::default()
+            && self.detours.is_empty()
+            && !self.has_shapers()
+    }
+
+    fn has_shapers(&self) -> bool {
+        !self.uplinks.is_empty() || !self.downlinks.is_empty()
     }
 
     fn advance(&mut self, now: Time) {
@@ -262,32 +287,40 @@ impl<Tag: Clone + Send + Sync + 'static> Channel<Tag> {
                 self.arbiter.queued(end_ns, forwarder, &mut self.medium);
             }
             if !self.delivers_at_once() {
-                let on_time = |&to: &NodeId| !self.hold_back(sent.end, to, &sent.frame);
+                let bytes = self.medium.settings.packet_bytes(&sent.frame.payload);
+                let uplink = self.uplinks.get_mut(&sent.frame.from);
+                let passed_at = uplink.map_or(Some(sent.end), |bucket| bucket.pass(sent.end, bytes));
+                let on_time =
+                    |&to: &NodeId| passed_at.is_some_and(|at| !self.hold_back(sent.end, at, to, &sent.frame));
                 sent.delivered = sent.delivered.iter().filter(on_time).collect();
             }
             self.sent.push_back(sent);
         }
     }
 
-    /// Delays a frame and makes mischief for one listener. Returns whether the frame itself was held back.
-    fn hold_back(&mut self, now: Time, to: NodeId, frame: &Arc<Frame<Tag>>) -> bool {
+    /// Delays a frame that has passed its sender's shaper by then, and makes mischief for one listener. Returns whether the frame itself was held back.
+    fn hold_back(&mut self, now: Time, passed_at: Time, to: NodeId, frame: &Arc<Frame<Tag>>) -> bool {
         let Settings { latency, jitter, mischief, .. } = self.medium.settings;
         let due = (now + latency + self.up_to(jitter)).max(self.last_arrival[to.index()]);
         self.last_arrival[to.index()] = due;
         let detour: Duration = [frame.from, to].iter().filter_map(|end| self.detours.get(end)).sum();
-        let due = due + detour;
+        let due = due + detour + (passed_at - now);
         let mut by_chance = |chance: f64, limit: Duration| {
             (self.medium.rng.random::<f64>() < chance).then(|| due + limit.mul_f64(self.medium.rng.random()))
         };
         let copy = by_chance(mischief.duplicate, mischief.delay_by);
         let held = by_chance(mischief.delay, mischief.delay_by)
             .or_else(|| by_chance(mischief.reorder, mischief.reorder_by))
-            .or((!(latency + jitter + detour).is_zero()).then_some(due));
+            .or((!(latency + jitter + detour).is_zero() || self.has_shapers()).then_some(due));
         for due in copy.into_iter().chain(held) {
-            self.stragglers.insert((due, self.stragglers_made), Straggler { to, frame: frame.clone() });
-            self.stragglers_made += 1;
+            self.hold_until(due, Straggler { to, frame: frame.clone(), is_shaped: false });
         }
         held.is_some()
+    }
+
+    fn hold_until(&mut self, due: Time, straggler: Straggler<Tag>) {
+        self.stragglers.insert((due, self.stragglers_made), straggler);
+        self.stragglers_made += 1;
     }
 
     /// A uniform wait.

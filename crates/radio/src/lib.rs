@@ -12,7 +12,9 @@ mod links;
 mod queues;
 mod routing;
 mod settings;
+mod shaper;
 
 pub use channel::{Channel, Dropped, Event, Frame, Transmission};
 pub use routing::Routing;
 pub use settings::{Access, IP_UDP_HEADER_BYTES, Mischief, Settings, Speed};
+pub use shaper::Shaper;

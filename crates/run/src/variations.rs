@@ -64,6 +64,7 @@ pub(crate) fn with_perfect_radio(scenario: &Scenario) -> Scenario {
         settings,
         outages: None,
         topology: Vec::new(),
+        shapers: Vec::new(),
     }];
     perfect.team_file.radio = rille_types::Radio { rate_bps, mtu, broadcast: true }.into();
     perfect.team_file.radios.clear();

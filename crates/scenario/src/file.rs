@@ -75,6 +75,20 @@ pub struct RadioTable {
     pub delay: f64,
     pub max_delay: DurationText,
     pub damage: f64,
+    pub shapers: Vec<ShaperTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShaperTable {
+    #[serde(default)]
+    pub to: Vec<String>,
+    #[serde(default)]
+    pub from: Vec<String>,
+    pub rate_bps: u64,
+    #[serde(default)]
+    pub burst_bytes: usize,
+    pub queue_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -115,6 +129,7 @@ impl Default for RadioTable {
             delay: 0.0,
             max_delay: DurationText(Duration::from_secs(5)),
             damage: 0.0,
+            shapers: Vec::new(),
         }
     }
 }

@@ -45,6 +45,7 @@ impl<Tag: Clone + Send + Sync + 'static> Radios<Tag> {
         let radio = |(spec, index): (&RadioSpec, u64)| {
             let mut channel = Channel::new(scenario.nodes.len(), spec.settings, seed ^ index << 32);
             scenario.node_ids().for_each(|node| channel.set_reach(Time::ZERO, node, NodeSet::EMPTY));
+            spec.shapers.iter().for_each(|shaper| channel.add_shaper(*shaper));
             Radio { spec: spec.clone(), channel, entry: None }
         };
         Self { radios: scenario.radios.iter().zip(0..).map(radio).collect(), reach: Reach::new(scenario) }

@@ -143,6 +143,8 @@ impl Scenario {
             || self.frame_damage > 0.0
         {
             Some("duplicated, delayed or damaged frames")
+        } else if self.radios.iter().any(|radio| !radio.shapers.is_empty()) {
+            Some("shapers")
         } else if self.topology().any(|entry| entry.mtu.is_some() || entry.block_broadcast) {
             Some("a radio whose MTU or broadcast differs from what the nodes are told")
         } else if self.nodes.iter().any(|node| node.cursor || node.batch_every.is_some()) {
@@ -168,6 +170,8 @@ pub struct RadioSpec {
     pub outages: Option<Outages>,
     /// Who hears whom, in order of time. The first entry is at time 0.
     pub topology: Vec<Topology>,
+    /// What holds some nodes' frames to a lower rate.
+    pub shapers: Vec<rille_radio::Shaper>,
 }
 
 /// The `[outages]` table.

@@ -1,9 +1,11 @@
-# A returning rover slows the whole team (open)
+# A returning rover slows the whole team
 
 **Found by** a model tester.
 
 **How it showed.** A rover came back from 50 kbps. Six nodes on 1 Mbps went by 48 kbps, and refused 268 poses and 14 warnings.
 
-**Cause,** from reading. In `take_finding` in `crates/link/src/scheduler/auto_rate.rs`, the finding with the highest number wins. Findings have no age and no place, and nodes drop their own fresh evidence for them.
+**Cause.** The finding with the highest number won, wherever it had been made.
 
-**Test.** `tests/bugs/heavy/returning-rover-slows-whole-team.py`, which CI does not play.
+**Fix.** A finding that is brought to a meeting displaces no other. A measurement of the shared channel decides, and a node that stands alone follows two neighbours. [auto-evidence](../../auto-evidence.md) has the runs.
+
+**Test.** `auto_rate::a_rover_that_returns_does_not_impose_the_rate_of_its_last_link`, and by hand `tests/bugs/quiet/returning-rover-slows-whole-team.py`.

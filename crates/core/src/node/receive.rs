@@ -150,7 +150,10 @@ impl Node {
         for item in items {
             match item {
                 Item::Feedback(Feedback::More) => self.make_way(now, radio),
-                &Item::Schedule(Schedule::Speed { node, step, .. }) if node == me => {
+                // A listener has one rate for all broadcasts.
+                &Item::Schedule(Schedule::Speed { node, step, .. })
+                    if node == me || self.links[radio].intervals.broadcast =>
+                {
                     self.links[radio].take_rate(from, Rate::of_step(step))
                 }
                 Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),

@@ -2,7 +2,7 @@
 //!
 //! A radio that proves slower than the nominal rate, or a broadcast radio that proves about as fast, is treated as if the measured one had been declared: frames, slots,
 //! beacons and the admission of time-sensitive records all follow it. Neighbours on a broadcast radio need the same slots, so
-//! each finding has a number, and all go by the newest that they hear of. On other radios each node goes by its own,
+//! they tell each other their [`Findings`]. On other radios each node goes by its own,
 //! unless one of its links is far faster.
 //!
 //! A team's only broadcast radio begins at the nominal rate, and leaves it only on evidence: the [`RateFloor`] says what is none.
@@ -13,7 +13,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use rille_types::{PerNode, Time};
+use rille_types::{NodeId, PerNode, Time};
 use rille_wire::intervals::Intervals;
 use rille_wire::rate::Rate;
 use rille_wire::{Draft, Item, Schedule};
@@ -21,6 +21,7 @@ use rille_wire::{Draft, Item, Schedule};
 use super::Heard;
 use super::byte_time::{ByteTime, TimedFrame};
 use super::ceiling::RateCeiling;
+use super::findings::{Finding, Findings};
 use super::floor::RateFloor;
 use super::latency::Latency;
 use super::trial::Trial;
@@ -28,9 +29,6 @@ use crate::Links;
 
 /// Frames of one length show no rate. So one in this many is cut by half: on trial, and at a rate that is lowered or only assumed.
 const CUT_EVERY: [u8; 2] = [2, 12];
-/// A finding is told in this many frames when it is new, or a neighbour may lack it. Otherwise one frame in this many has it.
-const TELLINGS: u8 = 4;
-const TOLD_EVERY: u8 = 16;
 /// A finding is rounded down to a step, unless it is this near the nominal rate.
 const NOMINAL_SHARE: f64 = 0.97;
 /// Once a radio has proved faster, it is not taken for one of the nominal rate for this long. An access point, or a mesh that routes,
@@ -57,22 +55,22 @@ pub struct AutoRate {
     /// The frames that wait to be compared: each node's last, and the last that had queued behind another.
     last: Vec<Option<TimedFrame>>,
     queued: Option<TimedFrame>,
-    /// When the last frame came, and each node's.
+    /// When the first frame came, the last, and each node's last.
+    began_at: Time,
     heard_at: Time,
     arrivals: PerNode<Time>,
     /// Until when a link is known to be over twice as fast as the finding.
     fast_until: Time,
     /// Until when the radio is known to be faster than the nominal rate on some way.
     faster_until: Time,
+    /// Until when frames may have been held up together with one that has waited long.
+    held_until: Time,
     floor: RateFloor,
     ceiling: RateCeiling,
     /// For each node, by how many its samples that outrun the finding lead the others.
     leads: Vec<u8>,
-    /// The newest finding, and in how many more frames it is told.
-    rate: Rate,
-    number: u32,
-    tellings: u8,
-    /// From when all neighbours will go by that rate.
+    findings: Findings,
+    /// From when all neighbours will go by this node's.
     settled_at: Time,
     pub trial: Trial,
 }
@@ -86,17 +84,20 @@ impl AutoRate {
             is_dedicated: intervals.is_dedicated,
             byte_time: ByteTime::default(),
             last: vec![None; size],
+            began_at: Time::ZERO,
             heard_at: Time::ZERO,
             arrivals: PerNode::filled(Time::ZERO),
             fast_until: Time::ZERO,
             faster_until: Time::ZERO,
+            held_until: Time::ZERO,
             floor: RateFloor::new(intervals.base_rate),
             ceiling: RateCeiling::new(size),
             queued: None,
             leads: vec![0; size],
-            rate: if intervals.broadcast && is_only { intervals.base_rate } else { Rate::MOST },
-            number: 0,
-            tellings: 0,
+            findings: Findings::new(
+                size,
+                if intervals.broadcast && is_only { intervals.base_rate } else { Rate::MOST },
+            ),
             settled_at: Time::ZERO,
             trial: Trial::new(intervals.base_rate, intervals.broadcast),
         }
@@ -104,20 +105,24 @@ impl AutoRate {
 
     pub fn check_invariants(&self) {
         assert!(
-            (Rate::LEAST..=self.nominal).contains(&self.rate) || self.rate == Rate::MOST,
+            (Rate::LEAST..=self.nominal).contains(&self.rate()) || self.rate() == Rate::MOST,
             "{:?}",
-            self.rate
+            self.rate()
         );
+    }
+
+    fn rate(&self) -> Rate {
+        self.findings.own().rate
     }
 
     /// The highest rate that a link is to be used at.
     pub fn top_rate(&self) -> Rate {
-        if self.heard_at < self.fast_until { Rate::MOST } else { self.rate }
+        if self.heard_at < self.fast_until { Rate::MOST } else { self.rate() }
     }
 
     /// The rate that measurements are held against.
     fn assumed(&self) -> Rate {
-        if self.rate == Rate::MOST { self.nominal } else { self.rate }
+        if self.rate() == Rate::MOST { self.nominal } else { self.rate() }
     }
 
     /// What a finding of this step stands for.
@@ -145,16 +150,27 @@ impl AutoRate {
     /// declared rates shows, which copes better with jitter. It needs a rate that is fixed.
     pub fn hear(&mut self, links: &Links, heard: &Heard, wait: Duration, slowdown: f64) {
         let gap = self.note_arrival(heard);
-        let slowed = (self.rate < self.nominal && links.intervals.top_rate == self.rate && slowdown > 1.0)
-            .then(|| self.rate.times(slowdown.recip()));
+        if wait > HELD_TIME {
+            self.held_until = heard.arrived + HELD_TIME;
+        }
+        let slowed =
+            (self.rate() < self.nominal && links.intervals.top_rate == self.rate() && slowdown > 1.0)
+                .then(|| self.rate().times(slowdown.recip()));
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed)
-            && !(self.broadcast && rate > self.assumed() && wait > HELD_TIME)
+            && !(self.broadcast && rate > self.assumed() && heard.arrived < self.held_until)
         {
             self.take_measure(links, rate);
         }
         for item in heard.items {
             match *item {
-                Item::Schedule(Schedule::Rate { number, step }) => self.take_finding(number, step),
+                Item::Schedule(Schedule::Rate { number, step, is_upheld }) => {
+                    self.hear_finding(
+                        links,
+                        heard.from,
+                        Finding { number, rate: self.rate_of(step) },
+                        is_upheld,
+                    );
+                }
                 Item::Schedule(Schedule::Lag { node, ticks }) if node == links.me => {
                     self.take_way(links, Latency::one_way(ticks, links.least_lag(heard.from)));
                 }
@@ -166,26 +182,36 @@ impl AutoRate {
 
     /// Makes a finding of a `rate` that this node has measured, if that is news.
     fn take_measure(&mut self, links: &Links, mut rate: Rate) {
-        if self.broadcast && self.rate < self.nominal {
+        if self.broadcast && self.rate() < self.nominal {
+            if rate > self.rate() && self.findings.is_upheld(self.heard_at, links) {
+                return;
+            }
             // A rise is measured roughly, and one beyond the nominal rate is not taken back for minutes.
             rate = rate.min(self.nominal);
         } else if self.broadcast
-            && self.rate == self.nominal
+            && self.rate() == self.nominal
             && self.step_for(rate) < self.nominal.step()
             && self.floor.explains(self.heard_at, rate, links.neighbours.len() + 1)
         {
             return;
         }
         self.trial.end();
-        let step = self.step_for(rate);
-        if rate != self.rate && self.rate_of(step) != self.rate || self.broadcast && self.number == 0 {
-            self.take_finding(self.number.saturating_add(1), step);
+        // A faster way that this node remembers may have been elsewhere.
+        if self.findings.is_in_doubt(links) {
+            self.faster_until = Time::ZERO;
+        }
+        let found = self.rate_of(self.step_for(rate));
+        if rate != self.rate() && found != self.rate() || self.broadcast && self.findings.is_in_doubt(links) {
+            let rate = if rate == self.rate() && rate < self.nominal { rate } else { found };
+            self.go_by(self.findings.next(links, rate), Some(self.heard_at));
+        } else {
+            self.findings.confirm(self.heard_at);
         }
     }
 
     /// Takes the `micros` that the quickest frames to and from a neighbour take beside their bytes' time at the present rate.
     fn take_way(&mut self, links: &Links, micros: i64) {
-        let is_as_nominal = [self.rate, links.intervals.top_rate] == [self.nominal; 2];
+        let is_as_nominal = [self.rate(), links.intervals.top_rate] == [self.nominal; 2];
         // More than a whole frame's time cannot be missing, unless a clock has stood still.
         let is_possible = micros > -(links.intervals.full_frame.as_micros() as i64);
         if self.broadcast && is_as_nominal && is_possible && self.heard_at >= self.settled_at {
@@ -204,29 +230,29 @@ impl AutoRate {
         let frame = TimedFrame { arrived, bytes, time, wait };
         self.ceiling.hear(from, frame, &links.intervals);
         let has_kept = self.last[from.index()].is_some_and(|before| frame.keeps_to(before, self.nominal));
-        if self.broadcast && self.floor.hear(arrived, has_kept && self.rate == self.nominal) {
+        if self.broadcast && self.floor.hear(arrived, has_kept && self.rate() == self.nominal) {
             self.trial.end();
         }
-        if !self.broadcast && self.rate < self.nominal && self.shows_fast_link(links, heard, frame, gap) {
+        if !self.broadcast && self.rate() < self.nominal && self.shows_fast_link(links, heard, frame, gap) {
             self.fast_until = arrived + FAST_MEMORY;
         }
         // Jitter brings frames together, so that their gaps would make a busy radio of the nominal rate seem faster.
-        let is_as_nominal = self.rate == self.nominal && self.trial.bulk_rate().is_none();
+        let is_as_nominal = self.rate() == self.nominal && self.trial.bulk_rate().is_none();
         let (before, frame) = match self.broadcast && transit > gap && !is_as_nominal {
             // Its wait for the frame before it is left out.
             true => (&mut self.queued, TimedFrame { time: gap.as_secs_f64(), ..frame }),
             false => (&mut self.last[from.index()], frame),
         };
         let spaced = self.byte_time.note_spacing(gap, bytes, transit > gap, assumed);
-        spaced.or_else(|| self.byte_time.compare(before, frame, assumed, self.ceiling.holds()))
+        // At a lower rate, frames that have queued are timed by their gaps, which have no bias.
+        let is_capped = assumed == self.nominal && self.ceiling.holds();
+        spaced.or_else(|| self.byte_time.compare(before, frame, assumed, is_capped))
     }
 
     /// Whether the link of a frame is far faster than the finding: by its samples, by its spacing, or by the gauge at either end.
     fn shows_fast_link(&mut self, links: &Links, heard: &Heard, frame: TimedFrame, gap: Duration) -> bool {
-        let lead = &mut self.leads[heard.from.index()];
-        if let Some(outruns) =
-            self.last[heard.from.index()].and_then(|before| frame.outruns(before, self.rate))
-        {
+        let (rate, lead) = (self.rate(), &mut self.leads[heard.from.index()]);
+        if let Some(outruns) = self.last[heard.from.index()].and_then(|before| frame.outruns(before, rate)) {
             *lead = if outruns { FAST_LEAD.min(*lead + 1) } else { lead.saturating_sub(1) };
         }
         let told = heard.items.iter().filter_map(|item| match *item {
@@ -234,42 +260,53 @@ impl AutoRate {
             _ => None,
         });
         *lead == FAST_LEAD
-            || heard.bytes > links.intervals.frame_bytes / 2 && gap * 2 < self.rate.packet_time(heard.bytes)
-            || told.fold(heard.rate, Ord::max) > self.rate.times(FAST_GAUGE).max(self.nominal)
+            || heard.bytes > links.intervals.frame_bytes / 2 && gap * 2 < rate.packet_time(heard.bytes)
+            || told.fold(heard.rate, Ord::max) > rate.times(FAST_GAUGE).max(self.nominal)
     }
 
-    /// Of two findings with one number, the lower rate counts.
-    fn take_finding(&mut self, number: u32, step: u8) {
-        let rate = self.rate_of(step);
-        if (number, rate) != (self.number, self.rate) {
-            self.tellings = TELLINGS;
+    /// Whether this boot has listened for long enough to set its own rate against another.
+    fn has_evidence(&self) -> bool {
+        self.trial.bulk_rate().is_none() && self.heard_at > self.began_at + SETTLING_TIME
+    }
+
+    fn hear_finding(&mut self, links: &Links, from: NodeId, finding: Finding, is_upheld: bool) {
+        if self.findings.hear(links, from, (finding, is_upheld), self.has_evidence()) {
+            // Its finder knows of no faster way, so this node's was elsewhere.
+            if [self.rate(), finding.rate] == [Rate::MOST, self.nominal] {
+                self.faster_until = Time::ZERO;
+            }
+            self.go_by(finding, None);
         }
-        if (number, self.rate) > (self.number, rate) {
-            if rate != self.rate {
-                self.settled_at = self.heard_at + SETTLING_TIME;
-                self.byte_time.forget();
-                self.ceiling.forget();
-            }
-            // A rise may be a mistake, which must not stand for so long.
-            if [rate, self.rate] == [self.nominal; 2] {
-                self.floor.renew(self.heard_at);
-            }
-            (self.number, self.rate) = (number, rate);
-            if rate == Rate::MOST {
-                self.faster_until = self.heard_at + FASTER_MEMORY;
-            }
-            self.trial.end();
+    }
+
+    fn go_by(&mut self, finding: Finding, measured_at: Option<Time>) {
+        if finding.rate != self.rate() {
+            self.settled_at = self.heard_at + SETTLING_TIME;
+            self.byte_time.forget();
+            self.ceiling = RateCeiling::new(self.last.len());
         }
+        // A rise may be a mistake, which must not stand for so long.
+        if [finding.rate, self.rate()] == [self.nominal; 2] {
+            self.floor.renew(self.heard_at);
+        }
+        if finding.rate == Rate::MOST {
+            self.faster_until = self.heard_at + FASTER_MEMORY;
+        }
+        self.findings.set(finding, measured_at);
+        self.trial.end();
     }
 
     /// Notes a frame of a boot that has no session yet.
     pub fn hear_stranger(&mut self, heard: &Heard) {
-        self.tellings = TELLINGS;
+        self.findings.tell();
         self.note_arrival(heard);
     }
 
     /// Returns the time since the last frame that has shared its air.
     fn note_arrival(&mut self, heard: &Heard) -> Duration {
+        if self.heard_at == Time::ZERO {
+            self.began_at = heard.arrived;
+        }
         let since_any = heard.arrived - std::mem::replace(&mut self.heard_at, heard.arrived);
         let since_own = heard.arrived - std::mem::replace(&mut self.arrivals[heard.from], heard.arrived);
         self.trial.hear(heard.bytes, since_any);
@@ -277,14 +314,9 @@ impl AutoRate {
     }
 
     /// Adds the finding to the frame of this `count`, if that is due.
-    pub fn fill(&mut self, count: u8, draft: &mut Draft) {
-        let finding = Item::Schedule(Schedule::Rate { number: self.number, step: self.rate.step() });
-        if self.broadcast
-            && self.number > 0
-            && (self.tellings > 0 || count.is_multiple_of(TOLD_EVERY))
-            && draft.push(&finding)
-        {
-            self.tellings = self.tellings.saturating_sub(1);
+    pub fn fill(&mut self, now: Time, count: u8, draft: &mut Draft) {
+        if self.broadcast {
+            self.findings.fill(now, count, draft);
         }
     }
 
@@ -292,7 +324,9 @@ impl AutoRate {
     pub fn most_bytes(&self, intervals: &Intervals, count: u8) -> usize {
         let (bytes, every) = match self.trial.bulk_rate() {
             Some(rate) => (intervals.frame_bytes_at(rate), CUT_EVERY[0]),
-            None if self.rate < self.nominal || self.rate == self.nominal && self.number == 0 => {
+            None if self.rate() < self.nominal
+                || self.rate() == self.nominal && self.findings.own().number == 0 =>
+            {
                 (intervals.frame_bytes, CUT_EVERY[1])
             }
             None => return usize::MAX,

@@ -1,4 +1,4 @@
-//! Keeps a busy radio from passing for a faster one.
+//! Keeps a busy radio of the nominal rate from passing for a faster one.
 //!
 //! Short frames wait behind long ones more often than the other way round, so most [samples](super::byte_time) make bytes seem quick.
 //! But no wait makes a frame prompt. On a faster radio a sender's long frames would be its quickest, and no short one could come near them.
@@ -51,11 +51,5 @@ impl RateCeiling {
     /// Whether short frames have lately ruled out a higher rate.
     pub fn holds(&self) -> bool {
         self.frames_held > 0
-    }
-
-    /// Forgets what was shown of another rate.
-    pub fn forget(&mut self) {
-        self.long.fill((0, Time::ZERO));
-        self.frames_held = 0;
     }
 }

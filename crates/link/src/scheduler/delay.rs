@@ -178,6 +178,11 @@ impl Delay {
         )
     }
 
+    /// The queue that neighbours see.
+    pub fn reported(&self) -> f64 {
+        self.reported
+    }
+
     /// The most that frames have lately been held up on their way to this node.
     pub fn jitter(&self) -> f64 {
         self.jitter

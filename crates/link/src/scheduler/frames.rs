@@ -39,8 +39,9 @@ impl Scheduler {
         traffic: &Traffic,
         bytes: usize,
     ) -> Draft {
-        let Self { medium, access, .. } = self;
+        let Self { medium, access, alarm, .. } = self;
         let (queue, (standing, node)) = medium.delay.report();
+        let queue = queue.max(alarm.take_report().as_secs_f64());
         let own_wait = if let Access::Unicast(unicast) = access { unicast.own_wait(now) } else { 0.0 };
         let congestion = (medium.is_busy || medium.intervals.broadcast && queue > medium.queue_target())
             .then(|| Congestion {
@@ -64,7 +65,7 @@ impl Scheduler {
             slotted.fill(now, &self.medium, links, grant, draft);
         }
         let count = self.medium.count(grant.outlet);
-        self.auto_rate.iter_mut().for_each(|auto_rate| auto_rate.fill(count, draft));
+        self.auto_rate.iter_mut().for_each(|auto_rate| auto_rate.fill(now, count, draft));
         self.mesh.fill(count, !grant.fanned.is_empty(), draft);
         self.pipes.fill(draft);
         // While a throng meets, every lag is still falling.
@@ -80,6 +81,10 @@ impl Scheduler {
         self.pipes.sent(now, &self.medium, sent);
         self.mesh.sent(now, (&self.medium, links), self.pipes.least(), grant, sent);
         let (Self { medium, access, auto_rate, .. }, rate) = (self, links.rate(grant.audience));
+        if sent.is_bulk && medium.is_open_ended() {
+            let least = medium.intervals.base_rate.times(f64::from(medium.bidders.max(1)).recip());
+            medium.ramp.sent(now, sent.frame.len(), [least, rate]);
+        }
         let air = medium.charge(rate, sent.frame.len());
         let own_air = medium.charge(rate, sent.frame.len() - sent.optional_bytes);
         match access {
@@ -105,7 +110,7 @@ impl Scheduler {
     /// Notes a frame, which took `wait` longer than its sender's quickest. Without that, its boot has no session and it
     /// may be a replay.
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
-        let Self { medium, access, pipes, auto_rate, .. } = self;
+        let Self { medium, access, pipes, auto_rate, alarm, .. } = self;
         match (auto_rate, wait) {
             (Some(auto_rate), Some(wait)) if now - heard.arrived < STALE_TIME => {
                 let was_held = auto_rate.trial.holds_bulk_back();
@@ -127,6 +132,14 @@ impl Scheduler {
         );
         let wait = wait.map(|wait| medium.measure(heard, wait));
         wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
+        let is_large = heard.bytes > medium.intervals.frame_bytes / 2;
+        if let Some(wait) =
+            wait.filter(|_| is_large && medium.is_open_ended() && now - heard.arrived < STALE_TIME)
+        {
+            let [told, target] =
+                [medium.delay.reported(), medium.queue_target()].map(Duration::from_secs_f64);
+            alarm.hear(heard.arrived, wait, told, target);
+        }
         match access {
             Access::Slotted(slotted) => slotted.hear(now, medium, links, heard, wait),
             Access::Unicast(unicast) => unicast.hear(now, medium, links, heard, wait),
@@ -140,6 +153,11 @@ impl Scheduler {
 }
 
 impl Medium {
+    /// Whether broadcasts go as fast as their listeners' gauges say.
+    fn is_open_ended(&self) -> bool {
+        self.intervals.broadcast && self.intervals.top_rate > self.intervals.base_rate
+    }
+
     /// For how many milliseconds `node` should pause its bulk, given the seconds that its frames have lately waited.
     fn pause_for(&self, now: Time, links: &Links, node: NodeId, standing: f64) -> Option<u8> {
         // Frames that wait miss their slots, and destroy those of the nodes that their sender does not hear.

@@ -12,6 +12,7 @@ use super::gauge::Gauge;
 use super::latency::Latency;
 use super::outlet::Outlet;
 use super::pacer::{Conditions, Pacer};
+use super::ramp::Ramp;
 use super::share::{self, OwnShare, PipeBid, Worth};
 use super::slotted::grid::Grid;
 use super::slowdown::Slowdown;
@@ -43,6 +44,7 @@ pub struct Medium {
     pub(super) tuning: Tuning,
     pub(super) outlets: Vec<Outlet>,
     pub(super) pacer: Pacer,
+    pub(super) ramp: Ramp,
     pub(super) delay: Delay,
     pub(super) slowdown: Slowdown,
     pub(super) flight: Latency,
@@ -96,6 +98,7 @@ impl Medium {
             tuning,
             outlets: Outlet::all(teammates, intervals.broadcast),
             pacer: Pacer::new(tuning, intervals.full_frame, now),
+            ramp: Ramp::default(),
             delay: Delay::new(tuning, now),
             slowdown: Slowdown::new(
                 intervals.base_rate.packet_time(intervals.frame_bytes),
@@ -227,7 +230,7 @@ impl Medium {
 
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
     pub(super) fn bulk_at(&self, debt: f64) -> Time {
-        self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64())
+        self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64()).max(self.ramp.ready_at())
     }
 
     /// When a frame without a new record may follow an outlet's last. All nodes have such frames, and together they could

@@ -10,10 +10,13 @@
 //! | `dedicated` | When has a link with air of its own sent its last frame? | Its rate |
 //! | `gauge` | How fast is each link? | The spacing of its frames, as their listener sees it |
 //! | `auto_rate` | Is a radio whose rate is not declared slower or faster than the nominal one? | The `byte_time` of its frames, the `floor` that near neighbours set, and the `ceiling` that prompt frames do |
+//! | `findings` | Whose rate do neighbours go by? | The newest that was found since they met |
 //! | `trial` | What may be sent until that is known? | The closest frames |
 //! | `mesh` | Does each radio repeat each broadcast, and would unicast copies be cheaper? | How few frames cross a full channel, and their gaps |
 //! | `pipes` | Which neighbours get their bulk by fast unicast? | Their answers |
 //! | `pacer` | How much bulk does the channel really take? | The bids' `share`s, and the queue that `delay` measures |
+//! | `ramp` | How much of a fast radio's rate may broadcasts try? | What they have sent so far |
+//! | `alarm` | When can the report of a queue not wait? | Waits that grow on a fast radio |
 //! | `pauses` | When does bulk stop altogether? | Long queues, late records and silent teammates |
 //! | `ration` | What does bulk get in spite of a queue? | Time, and the air of reports |
 //!
@@ -25,12 +28,14 @@
 //! - No more than a bounded wait is ever taken for no queue.
 //! - Only a broadcast radio has home slots, and it has one outlet.
 
+mod alarm;
 mod auto_rate;
 mod byte_time;
 mod ceiling;
 mod dedicated;
 mod delay;
 mod demand;
+mod findings;
 mod floor;
 mod frames;
 mod gauge;
@@ -41,6 +46,7 @@ mod outlet;
 mod pacer;
 mod pauses;
 mod pipes;
+mod ramp;
 mod ration;
 mod share;
 mod slotted;
@@ -55,6 +61,7 @@ mod unicast;
 use rille_types::{NodeId, Time};
 use rille_wire::rate::{FrameCost, Rate};
 
+use self::alarm::QueueAlarm;
 use self::auto_rate::AutoRate;
 use self::dedicated::Dedicated;
 pub use self::demand::{Demand, Grant, Heard, Reason, Reports, Sent, Traffic, Unacknowledged};
@@ -77,6 +84,7 @@ pub struct Scheduler {
     access: Access,
     /// Only if the rate is not declared.
     auto_rate: Option<AutoRate>,
+    alarm: QueueAlarm,
     /// The next frame, as of the last poll.
     timer: Option<Timer>,
 }
@@ -129,6 +137,7 @@ impl Scheduler {
             mesh: Mesh::new(size, now),
             access,
             auto_rate: links.intervals.is_auto.then(|| AutoRate::new(size, links)),
+            alarm: QueueAlarm::default(),
             timer: None,
         }
     }
@@ -175,6 +184,10 @@ impl Scheduler {
             && clear_at > timer.at.max(now)
         {
             *timer = Timer { at: clear_at, is_home: false, ..*timer };
+        }
+        if let Some(at) = self.alarm.due().filter(|_| self.timer.is_none_or(|timer| timer.at > now)) {
+            self.timer =
+                Some(Timer { at, reason: Reason::Report, last_turn: Time::ZERO, outlet: 0, is_home: false });
         }
         let timer = self.timer.filter(|timer| timer.at <= now)?;
         // The timer stays due, since only another poll shows whether more frames are.

@@ -3,18 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rille_radio::{Access, IP_UDP_HEADER_BYTES, Mischief, Routing, Settings};
+use rille_radio::{Access, IP_UDP_HEADER_BYTES, Mischief, Routing, Settings, Shaper};
 use rille_types::{FurtherRadioTable, Mistake, Radio, RateSetting, Team, TeamRadio};
 
 use super::SHARE;
-use super::values::{RATES, length, node, period, within};
-use crate::file::{OutagesTable, RadioTable, RoutingKind, ScenarioFile, Scope};
+use super::values::{RATES, each, length, node, nodes, period, within};
+use crate::file::{OutagesTable, RadioTable, RoutingKind, ScenarioFile, Scope, ShaperTable};
 use crate::{FaultKind, Outages, RadioSpec, Scenario, Trouble};
 
 /// A reordered frame is held for at most this long: a few full frames at 1 Mbps.
 const REORDER_BY: Duration = Duration::from_millis(50);
 /// More than any stack of tunnels takes.
 const MOST_HEADER_BYTES: usize = 200;
+const SHAPED_BYTES: std::ops::RangeInclusive<usize> = 0..=1_000_000_000;
 
 impl ScenarioFile {
     pub(super) fn further_radios(&self) -> Result<BTreeMap<String, FurtherRadioTable>, Mistake> {
@@ -92,6 +93,7 @@ impl RadioTable {
             settings: self.settings(self.routing(team, told)?)?,
             outages: outages.map_err(|mistake| mistake.within("outages"))?,
             topology: Vec::new(),
+            shapers: each("shapers", &self.shapers, |table| table.check(team))?,
         })
     }
 
@@ -157,6 +159,18 @@ impl RadioTable {
                 delay: within("delay", self.delay, SHARE)?,
                 delay_by: if self.duplicate + self.delay > 0.0 { max_delay } else { Duration::ZERO },
             },
+        })
+    }
+}
+
+impl ShaperTable {
+    fn check(&self, team: &Team) -> Result<Shaper, Mistake> {
+        Ok(Shaper {
+            to: nodes(team, "to", &self.to)?,
+            from: nodes(team, "from", &self.from)?,
+            rate_bps: within("rate_bps", self.rate_bps, RATES)?,
+            burst_bytes: within("burst_bytes", self.burst_bytes, SHAPED_BYTES)?,
+            queue_bytes: within("queue_bytes", self.queue_bytes, SHAPED_BYTES)?,
         })
     }
 }

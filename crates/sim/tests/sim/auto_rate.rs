@@ -71,6 +71,45 @@ fn a_full_radio_does_not_pass_for_a_faster_one() {
     }
 }
 
+/// `g` and `h` measure a far link while the others are off. No write may be refused, and none be late.
+#[test]
+fn a_rover_that_returns_does_not_impose_the_rate_of_its_last_link() {
+    for returning in [r#""g""#, r#""g", "h""#] {
+        for seed in 1..=3 {
+            let off = ('a'..='f')
+                .map(|node| format!(r#"{{ at = "0s", node = "{node}", kind = "kill", for = "20s" }},"#));
+            let (off, team) = (off.collect::<String>(), r#""a", "b", "c", "d", "e", "f""#);
+            let body = format!(
+                r#"seed = {seed}
+                duration = "36s"
+                radio = {{ rate_bps = 50_000, declared = false }}
+                fault = [{off}]
+                topology = [{{ at = "19s", rate_bps = 1_000_000, groups = [[{team}]] }}, {{ at = "30s", groups = [[{team}, {returning}]] }}]
+                load = [
+                  {{ type = "pose", nodes = [{team}], every = "100ms", arrivals = "periodic", bytes = 56, from = "25s" }},
+                  {{ type = "tile", nodes = ["a", "g"], backlog = 100, bytes = 40000 }},
+                ]"#
+            );
+            let mut simulation = start(&scenario("abcdefgh", &body));
+            let mut rates_at = |tenths: u64, node| {
+                simulation.run_until(Time(tenths * 100_000));
+                let peers = simulation.status(NodeId(node)).unwrap().peers;
+                Vec::from_iter(peers.iter().flat_map(|peer| &peer.radios).map(|link| link.rate_bps))
+            };
+            assert!(rates_at(180, 6).iter().any(|rate| *rate < 60_000), "the far link is not measured");
+            for tenths in 300..340 {
+                // They may follow its last step up for a moment.
+                assert!(rates_at(tenths, 0).iter().all(|rate| *rate >= 650_000), "{seed}, {tenths}");
+            }
+            assert!(
+                rates_at(340, 6).iter().all(|rate| *rate >= 1_000_000),
+                "{seed}: the rover keeps its rate"
+            );
+            assert!(finish(simulation).urgent.count > 3000);
+        }
+    }
+}
+
 #[test]
 fn a_paused_node_does_not_hold_a_slow_radio_at_the_nominal_rate() {
     let body = r#"duration = "16s"
@@ -78,6 +117,41 @@ fn a_paused_node_does_not_hold_a_slow_radio_at_the_nominal_rate() {
         fault = [{ at = "5s", node = "e", kind = "pause", for = "3s" }]"#;
     let (late, _) = play_seeds(4, ["abcdefghi", "acdefghi"], "500ms", body);
     assert!(late <= 40, "{late}");
+}
+
+/// It reads the frames that have waited all at once. Each node is paused on one seed, since one of them has found the rate.
+#[test]
+fn a_short_pause_does_not_raise_a_slow_rate() {
+    for (node, seed) in ('a'..='f').zip(1..) {
+        let body = format!(
+            r#"seed = {seed}
+            duration = "15s"
+            check_deadline = false
+            radio = {{ rate_bps = 150_000, loss = 0, declared = false }}
+            fault = [{{ at = "11s", node = "{node}", kind = "pause", for = "300ms" }}]
+            load = [
+              {{ type = "pose", nodes = ["a", "b", "c", "d", "e", "f"], every = "400ms", arrivals = "periodic", bytes = 56 }},
+              {{ type = "tile", nodes = ["a", "b", "c", "d", "e", "f"], backlog = 100, bytes = 20000 }},
+            ]"#
+        );
+        let mut simulation = start(&scenario("abcdef", &body));
+        for tenths in 114..150 {
+            simulation.run_until(Time(tenths * 100_000));
+            let peers = simulation.status(NodeId(0)).unwrap().peers;
+            let most = peers.iter().flat_map(|peer| &peer.radios).map(|link| link.rate_bps).max();
+            assert!(most.is_some_and(|rate| rate <= 150_000), "{node}, {tenths}: {most:?}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_radio_that_becomes_fast_is_used_behind_jitter() {
+    let body = r#"duration = "30s"
+        radio = { rate_bps = 500_000, declared = false, loss = 0.03, access = "carrier-sense", jitter = "1ms" }
+        topology = [{ at = "11s", rate_bps = 3_000_000 }]"#;
+    // 500 kbit/s could bring four listeners no more than 2.
+    let (_, goodput) = play_seeds(4, ["abcde"; 2], "500ms", body);
+    assert!(goodput > 2.5e6, "{goodput}");
 }
 
 #[test]
@@ -121,9 +195,8 @@ fn late_on_fast_mesh(radio: &str) -> u64 {
     play_seeds(24, ["abcdefgh", "e"], "500ms", &body).0
 }
 
-/// The second demand is an open bug, which the known issues list. At the full load from the start, 200 were late.
+/// At the full load from the start, 200 were late.
 #[test]
-#[should_panic(expected = "later than at the declared rate")]
 fn a_mesh_that_proves_fast_is_not_flooded_at_once() {
     let [declared, measured] = ["declared = true", "declared = false"].map(late_on_fast_mesh);
     assert!(measured <= 120, "{measured} are late");

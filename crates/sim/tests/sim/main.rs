@@ -30,6 +30,7 @@ mod recipients;
 mod reunion;
 mod scenarios;
 mod search;
+mod shapers;
 mod shares;
 mod slow_disks;
 mod slow_radios;

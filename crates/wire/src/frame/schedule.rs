@@ -37,10 +37,12 @@ pub enum Schedule {
         step: u8,
         wait_millis: u8,
     },
-    /// The step of the rate that a broadcast radio has been measured at. The finding with the highest `number` counts.
+    /// The step of the rate that a broadcast radio has been measured at. Among neighbours the finding with the highest `number` counts,
+    /// which has 31 bits. `is_upheld`: whether the sender has found it, and still measures that.
     Rate {
         number: u32,
         step: u8,
+        is_upheld: bool,
     },
     /// The sender has found that a mesh repeats each broadcast. This is what one radio's copies take beside their bytes.
     Flood(Cost),
@@ -162,9 +164,9 @@ impl Schedule {
             Self::Speed { node, step, wait_millis } => {
                 out.extend([ItemKind::Speed.tag(&[]), node.0, *step, *wait_millis])
             }
-            Self::Rate { number, step } => {
+            Self::Rate { number, step, is_upheld } => {
                 out.extend([ItemKind::Rate.tag(&[]), *step]);
-                out.extend(number.to_le_bytes());
+                out.extend((number << 1 | u32::from(*is_upheld)).to_le_bytes());
             }
             Self::Flood(cost) => out.extend([ItemKind::Flood.tag(&[]), Cost::byte(Some(*cost))]),
             Self::Fanned => out.push(ItemKind::Fanned.tag(&[])),
@@ -223,7 +225,10 @@ impl Schedule {
             ItemKind::Speed => {
                 Self::Speed { node: take_node(input)?, step: input.byte()?, wait_millis: input.byte()? }
             }
-            ItemKind::Rate => Self::Rate { step: input.byte()?, number: u32::from_le_bytes(input.array()?) },
+            ItemKind::Rate => {
+                let (step, word) = (input.byte()?, u32::from_le_bytes(input.array()?));
+                Self::Rate { step, number: word >> 1, is_upheld: word & 1 == 1 }
+            }
             ItemKind::Flood => Self::Flood(Cost::from_byte(input.byte()?)?),
             ItemKind::Fanned => Self::Fanned,
             ItemKind::Direct => Self::Direct(Direct::decode(input, flags)?),

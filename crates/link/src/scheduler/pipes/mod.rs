@@ -35,7 +35,7 @@ use self::search::Scouting;
 pub use self::turns::{Burst, Lacked, PipeTurn};
 use self::ways::Ways;
 use super::Medium;
-use crate::{Links, Piping};
+use crate::{Links, Piping, SAME_LINK};
 
 /// A link is fast if a frame takes less than this share of the least that a broadcast does.
 const FAST_SHARE: f64 = 0.7;
@@ -247,7 +247,9 @@ impl Pipes {
                 let plain = medium.intervals.base_rate.packet_time(bytes).min(broadcast.mul_f64(FAST_SHARE));
                 let flood = self.broadcasts.flood.map_or(Duration::ZERO, |flood| flood.airtime(bytes));
                 let is_quick = gap < plain.max(flood.mul_f64(FAST_SHARE));
-                (is_quick && self.feeds.admit(arrived, medium.queue(arrived))).then_some(answer)
+                // The sender's pipes to others have to beat what a broadcast takes to its slowest listener.
+                let is_news = self.broadcasts.heard > hearsay.time().mul_f64(SAME_LINK);
+                ((is_quick || is_news) && self.feeds.admit(arrived, medium.queue(arrived))).then_some(answer)
             }
             DirectKind::Question(question) => {
                 let answer = self.feeds.answer(arrived, from, question);
