@@ -81,7 +81,7 @@ impl Scheduler {
         self.pipes.sent(now, &self.medium, sent);
         self.mesh.sent(now, (&self.medium, links), self.pipes.least(), grant, sent);
         let (Self { medium, access, auto_rate, .. }, rate) = (self, links.rate(grant.audience));
-        if sent.is_bulk && medium.is_open_ended() {
+        if sent.is_bulk && medium.intervals.broadcast {
             let least = medium.intervals.base_rate.times(f64::from(medium.bidders.max(1)).recip());
             medium.ramp.sent(now, sent.frame.len(), [least, rate]);
         }
@@ -154,7 +154,7 @@ impl Scheduler {
 
 impl Medium {
     /// Whether broadcasts go as fast as their listeners' gauges say.
-    fn is_open_ended(&self) -> bool {
+    pub(super) fn is_open_ended(&self) -> bool {
         self.intervals.broadcast && self.intervals.top_rate > self.intervals.base_rate
     }
 

@@ -230,7 +230,8 @@ impl Medium {
 
     /// When the pacer lets bulk leave, if `debt` full frames of it may be sent ahead of time.
     pub(super) fn bulk_at(&self, debt: f64) -> Time {
-        self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64()).max(self.ramp.ready_at())
+        let tried_at = if self.is_open_ended() { self.ramp.ready_at() } else { Time::ZERO };
+        self.pacer.ready_at(debt * self.intervals.full_frame.as_secs_f64()).max(tried_at)
     }
 
     /// When a frame without a new record may follow an outlet's last. All nodes have such frames, and together they could

@@ -34,7 +34,8 @@ impl Ramp {
         self.sent = self.sent.min(told);
         self.most = self.most.max(self.sent).min(told);
         let time = Duration::from_secs_f64(bytes as f64 / (self.most * HEADROOM).max(least));
-        self.ready_at = self.ready_at.max(now - SAVING_TIME) + time;
+        // At a rate that is fixed, bulk does not wait for this, and runs up no debt.
+        self.ready_at = self.ready_at.clamp(now - SAVING_TIME, now) + time;
     }
 
     /// When the next may leave.
