@@ -33,3 +33,21 @@ fn poses_are_in_time_and_leave_tiles_their_air_with_fsyncs_of_300_ms() {
     assert!(slow.urgent.late == 0 && slow.urgent.count > 5000, "{slow}");
     assert!(slow.delivered_share > quick.delivered_share - 0.02, "{quick}\n{slow}");
 }
+
+/// One clock is 30 s ahead, and the team is apart for longer than a ceiling lasts. Only the first meeting may be late.
+#[test]
+fn poses_of_a_faster_clock_are_in_time_after_outages() {
+    let nodes = NODES.replace(r#""a" }"#, r#""a", clock = { offset = "30s" } }"#);
+    let outages: String = [10, 25, 40]
+        .map(|at| format!(r#"{{ at = "{at}s", groups = [] }}, {{ at = "{}s" }}, "#, at + 10))
+        .concat();
+    let [steady, broken] = ["", &outages].map(|topology| {
+        play_rovers(&format!("{nodes}\ndisk.sync = \"300ms\"\ntopology = [{topology}]")).urgent
+    });
+    assert!(
+        broken.late <= steady.late && broken.count > 2000,
+        "{} and {} are late",
+        steady.late,
+        broken.late
+    );
+}

@@ -8,6 +8,7 @@
 //! Invariant: no such value is shown while its version is above the durable ceiling, or above [its slope](slope). A boot's versions
 //! start at the lower of the two.
 
+mod silences;
 mod slope;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ use rille_wire::intervals::Class;
 use rille_wire::schema::Schema;
 use rustc_hash::FxHashMap;
 
+use self::silences::SilentClock;
 use self::slope::Slopes;
 use super::clock::Stamp;
 use super::digest::key_hash;
@@ -49,6 +51,7 @@ pub struct Ceiling {
     least: u64,
     wanted: u64,
     slopes: Slopes,
+    silent: SilentClock,
     /// The ceilings of single keys, by their types and hashes.
     keys: FxHashMap<(TypeId, u64), KeyCeiling>,
     /// Those that have been raised since the last commit began, and those in the running commit, each with its height.
@@ -67,8 +70,19 @@ impl Ceiling {
         let is_needed = schema.urgent_latest().next().is_some();
         let (durable, slope) = table::load_extended(log, &[table::CEILING]).unwrap_or_default();
         let slopes = Slopes::new(slope, clock);
-        let (keys, raised, raising) = Default::default();
-        Self { is_needed, durable, committing: durable, least: 0, wanted: 0, slopes, keys, raised, raising }
+        let (silent, keys, raised, raising) = Default::default();
+        Self {
+            is_needed,
+            durable,
+            committing: durable,
+            least: 0,
+            wanted: 0,
+            slopes,
+            silent,
+            keys,
+            raised,
+            raising,
+        }
     }
 
     /// No earlier boot has shown a higher version, but of the keys that have ceilings of their own.
@@ -78,9 +92,18 @@ impl Ceiling {
 
     /// Notes a version that has come in. Returns whether it may be shown at once. If not, it may after the next commit.
     fn admit(&mut self, (now, born): (Time, Time), stamp @ Stamp { version, is_ahead }: Stamp) -> bool {
-        let (least, wanted) = heights(version, if is_ahead { LEAD_HEADROOM } else { HEADROOM });
-        (self.least, self.wanted) = (self.least.max(least), self.wanted.max(wanted));
+        self.keep_above(version, if is_ahead { LEAD_HEADROOM } else { HEADROOM });
         self.slopes.admit(now, born, stamp) && version <= self.durable
+    }
+
+    fn keep_above(&mut self, version: u64, headroom: u64) {
+        let (least, wanted) = heights(version, headroom);
+        (self.least, self.wanted) = (self.least.max(least), self.wanted.max(wanted));
+    }
+
+    /// Takes how long a commit took.
+    pub fn note_commit_time(&mut self, took: Duration) {
+        self.silent.note_commit_time(took);
     }
 
     /// Whether a commit must start now, so that values need not wait for one.
@@ -128,6 +151,8 @@ impl Store {
         self.clock.hear(kind, key, stamp);
         if self.has_floors(kind) {
             self.clock.note_floored(stamp.version);
+        } else if !stamp.is_ahead {
+            self.ceiling.silent.hear(now, stamp.version);
         }
         match self.clock.is_far(stamp.version) && stamp.version > self.ceiling.committing {
             true => self.admit_lead(kind, key, stamp.version),
@@ -193,6 +218,9 @@ impl Store {
             self.run_clock_on(now, self.wall_ms);
         }
         self.clock.sweep(elapsed);
+        if let Some(reading) = self.ceiling.silent.reading(now) {
+            self.ceiling.keep_above(reading, HEADROOM);
+        }
         let ceiling = self.ceiling.slopes.lowest(now).min(self.ceiling.committing);
         let passed =
             self.ceiling.keys.extract_if(|_, it| !self.clock.is_far(it.staged) || it.staged <= ceiling);
