@@ -149,7 +149,7 @@ impl Node {
         let Running { started, ranges, urgent, writes, notices, grants, prompters, probes } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
-        self.store.ceiling.note_commit_time(now - started);
+        self.store.ceiling.note_commit(now, now - started);
         self.store.note_living(now, &ranges);
         let mut grown = self.store.settle(ranges);
         // The commit may have freed the room that their values wait for.

@@ -101,9 +101,9 @@ impl Ceiling {
         (self.least, self.wanted) = (self.least.max(least), self.wanted.max(wanted));
     }
 
-    /// Takes how long a commit took.
-    pub fn note_commit_time(&mut self, took: Duration) {
-        self.silent.note_commit_time(took);
+    /// Takes the end of a commit that `took` so long.
+    pub fn note_commit(&mut self, now: Time, took: Duration) {
+        self.silent.note_commit(now, took);
     }
 
     /// Whether a commit must start now, so that values need not wait for one.

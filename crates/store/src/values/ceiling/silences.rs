@@ -15,14 +15,14 @@ use crate::values::clock::versions_in;
 const LONGEST_SILENCE: Duration = Duration::from_secs(300);
 /// Two commits that take no longer leave a value time to arrive.
 const SLOW_COMMIT: Duration = ms(100);
-/// The mean time of a commit follows about so many.
-const MEAN_COMMITS: u32 = 8;
+/// A disk that has been slower is taken to be so again within this time.
+const SLOW_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct SilentClock {
     /// The fastest clock's reading when a value of it last came in time, and when that was.
     heard: Option<(u64, Time)>,
-    mean_commit: Duration,
+    slow_until: Time,
 }
 
 impl SilentClock {
@@ -34,13 +34,15 @@ impl SilentClock {
         }
     }
 
-    pub fn note_commit_time(&mut self, took: Duration) {
-        self.mean_commit = (self.mean_commit * (MEAN_COMMITS - 1) + took) / MEAN_COMMITS;
+    pub fn note_commit(&mut self, now: Time, took: Duration) {
+        if took > SLOW_COMMIT {
+            self.slow_until = now + SLOW_MEMORY;
+        }
     }
 
     /// What the ceiling should be ready for, if commits are too slow to raise it when a value comes.
     pub fn reading(&self, now: Time) -> Option<u64> {
-        self.extrapolate(now).filter(|_| self.mean_commit > SLOW_COMMIT)
+        self.extrapolate(now).filter(|_| now < self.slow_until)
     }
 
     fn extrapolate(&self, now: Time) -> Option<u64> {
@@ -58,11 +60,13 @@ mod tests {
         let (mut clock, at) = (SilentClock::default(), |seconds| Time::ZERO + Duration::from_secs(seconds));
         let version = |seconds| versions_in(Duration::from_secs(seconds));
         clock.hear(at(0), version(30));
-        clock.note_commit_time(ms(700));
+        clock.note_commit(at(0), ms(50));
         assert_eq!(clock.reading(at(1)), None);
+        clock.note_commit(at(1), ms(300));
+        assert_eq!([60, 61].map(|now| clock.reading(at(now))), [Some(version(90)), None]);
 
-        clock.note_commit_time(ms(300));
-        clock.hear(at(200), version(200));
+        clock.note_commit(at(250), ms(300));
+        clock.hear(at(250), version(250));
         assert_eq!([299, 300].map(|now| clock.reading(at(now))), [Some(version(329)), None]);
         clock.hear(at(301), version(301));
         assert_eq!(clock.reading(at(302)), Some(version(302)));
