@@ -30,21 +30,13 @@ const LONGEST_REST: Duration = ms(100);
 /// How long received bytes leave the disk alone after a commit: not at all if it was quick, and soon a pose's period,
 /// so that they ride in the next pose's commit. That takes a fifth of the commits off a disk that is overloaded.
 fn rest_after(took: Duration) -> Duration {
-    if took > LONGEST_REST && *IDLE_COMMITS > 0 {
-        return took * *IDLE_COMMITS;
-    }
     (took.saturating_sub(ms(6)) * 20).min(LONGEST_REST)
 }
-
-/// A trial: a slow disk rests for the time of so many commits, so that a warning more often finds it idle.
-static IDLE_COMMITS: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("IDLE_COMMITS").map_or(0, |count| count.parse().unwrap()));
 
 #[derive(Default)]
 pub struct Commits {
     due: Option<Time>,
     rested_at: Time,
-    took: Duration,
     /// News that must not be told before what is staged now is durable.
     notices: Vec<Notice>,
     /// The claims that are answered then, unless their callers have left, each with its fencing number.
@@ -78,18 +70,8 @@ impl Commits {
     /// Has a commit start in time for staged bytes of a class, which no application here waits for.
     pub fn in_time_for(&mut self, now: Time, class: Class) {
         // The end of a running commit sets the rest, and asks again.
-        self.within(now, delay(class).max(self.rest(now, LONGEST_REST)));
-    }
-
-    /// How long a commit that can wait does so. `usual` stands for that while a commit runs on a disk that is not slow.
-    pub fn rest(&self, now: Time, usual: Duration) -> Duration {
-        let is_slow = self.took > LONGEST_REST && *IDLE_COMMITS > 0;
-        match &self.running {
-            Some(running) if is_slow => running.started + self.took + rest_after(self.took) - now,
-            Some(_) => usual,
-            None if is_slow || !usual.is_zero() => self.rested_at - now,
-            None => usual,
-        }
+        let rest = if self.running.is_some() { LONGEST_REST } else { self.rested_at - now };
+        self.within(now, delay(class).max(rest));
     }
 
     /// Has a commit start as soon as for a claim, after which `node` is told what this one has.
@@ -167,7 +149,6 @@ impl Node {
         let Running { started, ranges, urgent, writes, notices, grants, prompters, probes } =
             self.commits.running.take().expect("a running commit");
         self.commits.rested_at = now + rest_after(now - started);
-        self.commits.took = now - started;
         self.store.ceiling.note_commit(now, now - started);
         self.store.note_living(now, &ranges);
         let mut grown = self.store.settle(ranges);

@@ -434,11 +434,8 @@ impl Node {
             let key = deleted_key(&content.key).map(str::to_owned).unwrap_or(content.key);
             write.receipts.push(Receipt { id, key, version });
         }
-        let is_brief = |kind| self.schema.is_urgent_latest(kind) && !self.schema.is_lasting(kind);
-        let can_wait = write.is_single && write.kinds().all(is_brief);
         self.writer.queue.push_back(write);
-        let rest = if can_wait { self.commits.rest(now, Duration::ZERO) } else { Duration::ZERO };
-        self.commits.within(now, rest);
+        self.commits.within(now, Duration::ZERO);
     }
 
     /// Gives the record that was last added to a write, where it takes `size` bytes, its time-sensitive identity and its birth.
