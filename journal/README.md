@@ -78,6 +78,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [settled-feeds](settled-feeds.md) | What does an old boot cost? | Nothing: feedback that has not changed is left out. |
 | [failed-greetings](failed-greetings.md) | Who brings records while a greeting is lost? | The common neighbours, as help. |
 | [crowd-meetings](crowd-meetings.md) | Why is a crowd late when it starts or joins? | Needless echoes, and help from all at once. Both are bounded. |
+| [crowd-losses](crowd-losses.md) | Why did some crowds deliver less than in 0.7.0? | A queue that was short for few writers too, and a frame counted for several versions. |
 | [depots](depots.md) | Who sends what a sleeper has missed? | The nodes that lack nothing themselves. |
 | [serial-radio](serial-radio.md) | Must slots be guarded where frames never collide? | No: a hub sees hidden nodes wait for each other. |
 | [split-teams](split-teams.md) | How do groups out of hearing share one channel in time? | Each learns of the others from its neighbours' waits. |
@@ -109,8 +110,11 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [node-cost](node-cost.md) | Where do a node's processor time and wear go? | To wake-ups and whole blocks. Nothing that keeps the promises has cut them much. |
 | [guided-build](guided-build.md) | How are packages built? | With thin LTO and a profile of running nodes, which saves over a fifth. |
 | [plain-transport](plain-transport.md) | What does HTTP/2 cost a node and its clients? | A twelfth of a node and most of a Python call, so the clients do without it. |
+| [fair-connections](fair-connections.md) | What keeps one program's large calls from stopping others? | Half of the room for its requests, and turns for its reads. |
 | [hundred-fifty-teams](hundred-fifty-teams.md) | What makes 150 teams late, and what has helped? | Turns at the disk above all, a longer lease and fewer calls. |
 | [gathering](gathering.md) | May a node read its frames by the clock? | Not yet. It saves a seventh of its time, and costs 0.5% of the goodput. |
+| [where-the-air-goes](where-the-air-goes.md) | What does a whole shift wait for? | The air. |
+| [four-limits](four-limits.md) | Can no design avoid these? | Three outcomes can be avoided, at a price. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |
 | [large-team-on-one-host](large-team-on-one-host.md) | Are 128 real nodes in time? | With a fifth of `fleet`'s maps. With all, 32 cores are too few. |
 | [disk-turns](disk-turns.md) | Why does a busy host get half of its disk? | The write-back throttle. So the nodes of a run take 64 turns. |
