@@ -37,6 +37,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [prefixes](prefixes.md) | How do deleted keys and ended files free their room? | One tombstone for a prefix, which absorbs those under it. |
 | [late-losers](late-losers.md) | What becomes of a later time-sensitive write that loses to a lead? | Reads compare the ages, and report it. |
 | [version-limits](version-limits.md) | How does `chown -R` after a crash start no epoch? | The disk notes limits for its versions, under a file's birth time. |
+| [unsaved-values](unsaved-values.md) | What may leave before its fsync? | Brief values, on a disk that has been slow. No stream. |
 | [lineage](lineage.md) | What orders the boots of a time-sensitive stream? | A list of the earlier boots. No record changes. |
 | [finer-versions](finer-versions.md) | How does a busy key stay with the clock? | A counter within each millisecond, and no pacing. An old value that is later than a new one is copied above it. |
 | [durable records](durable-records.md) | Who saves a time-sensitive record? | Every voter and member, if it lives over 10 s. Nobody asks again after a fault. |

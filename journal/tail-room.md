@@ -107,6 +107,21 @@ No sign can show it without a sync of metadata: a commit's one sync makes only d
 A pose's 500 ms allow for two syncs, and it would wait for four. So poses would be late on slow flash in plain use, and the flash would wear three times as fast. That was judged worse than the bug.
 `patches/second-sync.patch` turns it on. It has not been built, and leaves the room's note and the hole in place, which could then go.
 
+**Measured again, once brief values [no longer waited for the disk](unsaved-values.md).** Three real nodes wrote poses at 10 Hz and 1.5 warnings a second each for 45 s, with every `fsync` and `fdatasync` slowed by a preloaded library.
+The budgets were 64 and 15 MiB, and the build was a development one with the code of 1c2583ca for this. Each cell is one run, and no pose was late in any.
+
+| late warnings of 458, with a sync of | 50 ms | 100 ms | 150 ms |
+| --- | --- | --- | --- |
+| One sync | 0 | 0 | 0 |
+| Two | 0 | 12 | 218 |
+
+Warnings still wait for the disk, so the second sync still breaks P6 where that holds, and it stays out. The simulator would not show it: it charges one sync for each commit.
+Two more cures were weighed, and not built:
+
+- The second sync only while commits are quick. It leaves the bug on slow cards, and gives the others three times the wear.
+- Each commit notes a time by which the next will have been written, and a tail with a later time has been written over. A commit after that time needs a sync ahead of it, so busy disks need none.
+  But it rests on the wall clock, and misses a robot without a clock battery.
+
 ## The lease stays
 
 It tells `chown -R` from a backup that is put back with its times. A tail that has kept its room would tell most of those apart too, with no sync at all. But a tool that restores times and truncates only a longer file would then pass for `chown`,

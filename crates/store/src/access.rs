@@ -31,7 +31,7 @@ pub enum Section {
     Sources = b'8',
     /// `urgent/floors`.
     UrgentFloors = table::FLOOR,
-    /// `urgent/floors`.
+    /// `urgent/floors` and `urgent/unsaved`.
     UrgentIncomplete = table::INCOMPLETE,
     /// `urgent/rivals`.
     UrgentRivals = table::RIVALS,

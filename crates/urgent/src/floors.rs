@@ -49,15 +49,8 @@ pub struct FloorFlags {
     /// Whether a flag that this boot has begun with waits for the first commit.
     pub is_unsaved: bool,
     /// Whether the node is about to stop, and whether it has yet to write the floors of brief values for that.
-    is_stopping: bool,
+    pub is_stopping: bool,
     owes_floors: bool,
-}
-
-impl FloorFlags {
-    /// Whether the next boot will find the flags of the brief types, if it lacks a value that is accepted now.
-    pub(super) fn cover_unsaved(&self) -> bool {
-        !self.is_unsaved && !self.is_stopping
-    }
 }
 
 /// Stages a type's flag, or its absence. Returns whether that is a change.
@@ -112,15 +105,7 @@ impl Urgent {
         until.is_none_or(|until| *expires >= Some(self.expires(id.kind, until.0 as i64)))
     }
 
-    /// Whether a crash may have taken a successor of an own survivor, which had left [unsaved](super::unsaved). The type may
-    /// have been given a longer expiry since. Its flag has other causes after a lack of room, or in the oldest formats.
-    pub(super) fn may_precede_unsaved(&self, store: &Store, record: &Record) -> bool {
-        !self.has_all_floors(record)
-            && !self.flags.lacked_room.contains(&record.id.kind)
-            && store.stored_format >= 4
-    }
-
-    /// Whether floors would tell of a newer value of its own origin.
+    /// The same for the values of its own origin.
     pub(super) fn is_guarded(&self, record: &Record) -> bool {
         self.has_all_floors(record)
             || self.flags.lacked_room.contains(&record.id.kind) && self.board.floor(record) > 0

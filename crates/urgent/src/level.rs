@@ -86,6 +86,11 @@ impl UrgentLevel {
         self.withheld.retain(|_, (_, until)| now < *until);
     }
 
+    /// Whether this node may show neither a value that it has taken, nor one that is as good.
+    pub(super) fn withholds_value(&self, Record { id, key, version, .. }: &Record) -> bool {
+        self.withheld.get(&(id.kind, id.origin, key.clone())).is_some_and(|(newest, _)| version <= newest)
+    }
+
     fn withholds(&self, now: Time, kind: TypeId) -> bool {
         let values = self.withheld.range((kind, NodeId(0), String::new())..);
         values.take_while(|((of, ..), _)| *of == kind).any(|(_, (_, until))| now < *until)

@@ -296,7 +296,7 @@ impl Urgent {
         };
         if def.policy == Policy::All || def.policy == Policy::Latest && self.is_unsent(revival, &record) {
             let past = self.past_of(&record, earlier.as_ref());
-            let is_doubted = self.doubts.covers(record.id) || self.may_precede_unsaved(store, &record);
+            let is_doubted = self.doubts.covers(record.id) || self.unsaved.permit.may_have_successor(&record);
             let coder = Coder::of_survivor(def, &record, past, (age, said), is_doubted);
             let since = Time(born.max(0) as u64);
             // They are a backlog, which is sent as far as it is asked for and there is air.

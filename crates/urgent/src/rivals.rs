@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 /// A type's keys share this many notes, which bounds those to some tens of kB. Keys that share one only have more rivals.
 const NOTES: u64 = 1024;
 /// P6 has room for the writer's commits and the reader's if each takes this long.
-const SLOW_COMMIT: Duration = ms(50);
+pub(super) const SLOW_COMMIT: Duration = ms(50);
 
 /// A note's type and number.
 type RivalNote = (TypeId, u16);

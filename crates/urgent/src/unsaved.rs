@@ -9,8 +9,10 @@
 //! - It has no other record, since a batch is shown whole or not at all. Each earlier value of its type has left.
 //! - Its version is below the durable ceiling, like that of a teammate's value that is shown. So the next boot starts above it, and
 //!   takes no teammate's word of it for the sign of a disk fault.
-//! - Its type's [floors](super::floors) are durably flagged as incomplete. So the next boot's survivors say that they may have a successor.
+//! - The disk has a durable [permit]. So the next boot's survivors say that they may have a successor.
 //! - The disk has no [hold](super::hold), whose end would write such a survivor again, above that successor.
+
+mod permit;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,9 +23,10 @@ use rille_types::{Time, TypeId};
 use rille_wire::Record;
 use rille_wire::intervals::ms;
 
+use self::permit::Permit;
 use super::{Coder, Urgent};
 
-/// How long a value waits for a disk whose last commit took no longer. A healthy one has saved it by then.
+/// How long a value waits for a disk whose last commit took no longer. Unless that stalls, it has saved it by then.
 const PATIENCE: Duration = ms(30);
 /// The bytes that one step may have to code on the node's thread, which takes under a millisecond. A larger value waits for its commit.
 const STEP_BYTES: usize = 32 << 10;
@@ -31,8 +34,8 @@ const STEP_BYTES: usize = 32 << 10;
 const LEAST_BYTES: usize = 256;
 const STEP_GAP: Duration = ms(1);
 
-#[derive(Default)]
 pub struct UnsavedValues {
+    pub(super) permit: Permit,
     /// For each brief `latest` type that this boot has written.
     types: BTreeMap<TypeId, UnsavedQueue>,
     /// Whether the last commit took longer than the patience.
@@ -66,6 +69,10 @@ impl UnsavedQueue {
 }
 
 impl UnsavedValues {
+    pub(super) fn load(store: &mut Store) -> Self {
+        Self { permit: Permit::load(store), types: BTreeMap::new(), is_disk_slow: false }
+    }
+
     /// When a value next leaves.
     pub fn due(&self) -> Time {
         self.types.values().map(UnsavedQueue::due).min().unwrap_or(Time::NEVER)
@@ -89,7 +96,8 @@ impl UnsavedValues {
     }
 
     /// Takes the end of a commit that `took` so long.
-    pub(super) fn settle(&mut self, took: Duration) {
+    pub(super) fn settle(&mut self, now: Time, took: Duration) {
+        self.permit.settle(now, took);
         self.is_disk_slow = took > PATIENCE;
         self.review();
     }
@@ -128,7 +136,7 @@ impl Urgent {
     }
 
     fn next_unsaved(&mut self, now: Time, store: &mut Store, room: usize) -> Option<UnsavedValue> {
-        let is_ready = self.flags.cover_unsaved() && self.hold.has_ended_durably();
+        let is_ready = self.unsaved.permit.is_durable() && self.hold.has_ended_durably();
         for queue in self.unsaved.types.values_mut().filter(|queue| queue.due() <= now) {
             let UnsavedValue { record, coder, stamp, born, .. } = queue.waiting.front()?.as_ref()?;
             if coder.plain.len() > room {

@@ -1,9 +1,10 @@
 """A pose reaches a teammate while its writer's disk stalls, and its loss in a crash misleads nobody (promises.md, api.md).
 
-a's writes to its disk stall, and it writes a pose. Expected: b reads that while the call is open. a is then killed, and the
-call ends in `OutcomeUnknown`. The next boot suspects no disk fault, and its pose beats the lost one.
+a's writes to its disk stall for a second time, and it writes a pose. Expected: b reads that while the call is open. a is
+then killed, and the call ends in `OutcomeUnknown`.
+The next boot suspects no disk fault, and its pose beats the lost one.
 --no-room, --io-error: the stall ends in that error, in place of the kill.
---control: the disk does not stall.
+--control: the disk does not stall again.
 """
 # Variants: --no-room, --io-error
 
@@ -11,6 +12,7 @@ import concurrent.futures
 import os
 import subprocess
 import sys
+import threading
 
 import rille
 
@@ -51,7 +53,9 @@ client.wait_replicated(tile, timeout=30) or lab.give_up("not replicated")
 pool = concurrent.futures.ThreadPoolExecutor()
 # A host that pauses for seconds leaves the disk's ceiling behind, and the pose then has to wait.
 for _ in range(3):
-    stalls.unlink(missing_ok=True)
+    stalls.touch()
+    threading.Timer(0.3, stalls.unlink).start()
+    client.write("pose", "a", b"slow")
     client.write("pose", "a", b"saved")
     lab.CONTROL or stalls.touch()
     call = pool.submit(client.write, "pose", "a", b"unsaved")

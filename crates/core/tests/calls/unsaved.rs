@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rille_core::{Keys, Node, Notice, Refusal};
+use rille_core::{Keys, Node, Notice, Receipt, Refusal};
 use rille_types::{NodeId, Policy, TypeId, epoch_of};
 
 use crate::team::*;
@@ -12,8 +12,28 @@ const POSE: TypeId = TypeId(3);
 const GOAL: TypeId = TypeId(4);
 const WARNING: TypeId = TypeId(5);
 
-/// Two nodes that have met. Both have node 0's pose "saved".
+/// Two nodes that have met. Both have node 0's pose "saved", and its disk has been slow.
 fn pair() -> Script {
+    let mut script = healthy_pair();
+    save_slowly(&mut script);
+    script
+}
+
+/// Node 0 saves the pose "saved" twice, and its first commit takes 100 ms.
+fn save_slowly(script: &mut Script) -> Receipt {
+    script.slow_commits = true;
+    script.call_write(0, POSE, &[("", b"saved")]).unwrap();
+    script.step();
+    script.stuck_disks = vec![0];
+    run(script, 100);
+    script.stuck_disks.clear();
+    let receipt = script.write(0, POSE, "", b"saved");
+    run(script, 200);
+    script.notices[0].clear();
+    receipt
+}
+
+fn healthy_pair() -> Script {
     let mut script = Script::new(2, BUDGET);
     script.add_urgent_type(Policy::Latest, Duration::from_secs(10));
     script.add_urgent_type(Policy::Latest, Duration::from_secs(11));
@@ -48,14 +68,14 @@ fn write_in_stall(script: &mut Script) -> bool {
     pose(script, 1) == "unsaved"
 }
 
-/// Kills both processes, and checks that node 1 is not given the older pose if it has had the newer.
+/// Kills both processes, and checks that node 1 is given the older pose unless it has had the newer.
 fn assert_no_regress_after_crashes(script: &mut Script, has_left: bool) {
     script.stuck_disks.clear();
     script.restart_process(0);
     script.restart_process(1);
     run(script, 1000);
     assert_eq!(pose(script, 0), "saved");
-    assert!(!has_left || pose(script, 1) != "saved");
+    assert_eq!(pose(script, 1), if has_left { "" } else { "saved" });
     script.write(0, POSE, "", b"next");
     run(script, 200);
     assert_eq!(pose(script, 1), "next");
@@ -135,21 +155,49 @@ fn a_reader_that_has_crashed_too_is_not_given_the_pose_before_a_lost_one() {
 }
 
 #[test]
-fn nor_is_it_if_the_lost_pose_has_followed_a_clean_stop_or_met_one() {
-    for is_started_again in [false, true] {
-        let mut script = pair();
-        // The flag of the last crash must have lapsed.
-        run(&mut script, 21_000);
-        script.write(0, POSE, "", b"saved");
-        script.nodes[0].flush(script.now);
-        run(&mut script, 10);
-        if is_started_again {
-            script.stuck_disks = vec![0];
-            script.restart_process(0);
-            run(&mut script, 1000);
-        }
-        let has_left = write_in_stall(&mut script);
-        assert_no_regress_after_crashes(&mut script, has_left);
+fn nor_is_it_after_a_first_stall_a_clean_stop_or_ten_quick_minutes() {
+    let set_ups: [fn(&mut Script); 4] = [
+        |_| {},
+        |script| {
+            save_slowly(script);
+            script.nodes[0].flush(script.now);
+        },
+        |script| {
+            save_slowly(script);
+            script.stop_and_start(0);
+        },
+        |script| {
+            save_slowly(script);
+            run(script, 601_000);
+            script.write(0, POSE, "", b"saved");
+        },
+    ];
+    for set_up in set_ups {
+        let mut script = healthy_pair();
+        set_up(&mut script);
+        run(&mut script, 1000);
+        assert!(!write_in_stall(&mut script));
+        assert_no_regress_after_crashes(&mut script, false);
+    }
+}
+
+#[test]
+fn a_wait_says_that_a_reader_has_a_survivor_just_if_that_gives_it() {
+    for is_slow in [false, true] {
+        let mut script = healthy_pair();
+        script.group(&[]);
+        let receipt = if is_slow { save_slowly(&mut script) } else { script.write(0, POSE, "", b"saved") };
+        script.restart_process(0);
+        script.restart_process(1);
+        script.group(&[0, 1]);
+        let call = script.nodes[0].wait_received(script.now, receipt, NodeId(1)).unwrap();
+        run(&mut script, 2000);
+        assert_eq!(pose(&mut script, 1), if is_slow { "" } else { "saved" });
+        run(&mut script, 14_000);
+        assert_eq!(
+            script.answers(0),
+            [if is_slow { Notice::Unconfirmed(call) } else { Notice::Replicated(call) }]
+        );
     }
 }
 
@@ -165,7 +213,7 @@ fn a_hold_that_a_crash_brings_back_puts_no_older_pose_above_a_lost_one() {
             script.restart(0);
         }
         run(&mut script, 100);
-        script.write(0, POSE, "", b"saved");
+        save_slowly(&mut script);
         script.stuck_disks = vec![0];
         script.group(&[0, 1]);
         run(&mut script, 1000);
@@ -181,6 +229,7 @@ fn a_hold_that_a_crash_brings_back_puts_no_older_pose_above_a_lost_one() {
             run(&mut script, 1000);
         }
         assert_eq!(pose(&mut script, 1), if has_left { "unsaved" } else { "saved" });
+        save_slowly(&mut script);
         assert!(write_in_stall(&mut script));
     }
 }

@@ -64,6 +64,11 @@ fn a_slow_disk_is_still_late() {
 }
 
 #[test]
+fn a_slow_disk_that_meets_a_faster_clock_is_still_late() {
+    expect_break("slow-disk-meets-faster-clock");
+}
+
+#[test]
 fn a_large_record_is_still_late() {
     expect_break("large-record-is-late");
 }

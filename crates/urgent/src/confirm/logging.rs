@@ -160,7 +160,11 @@ impl Urgent {
         let Some(head) = feed.record_at(seq).map(|parts| parts.start) else { return false };
         let allowance = &mut Allowance::new(true);
         if feed.is_latest {
-            return self.log_record(now, store, (index, head), &OpenParts::default(), allowance);
+            // A wait must not be told that this node has a brief value which its programs are never given.
+            let is_withheld = !feed.is_lasting
+                && assemble(feed, seq).is_some_and(|whole| self.level.withholds_value(&whole.record));
+            return !is_withheld
+                && self.log_record(now, store, (index, head), &OpenParts::default(), allowance);
         }
         let Some(id) = self.confirmable(now, store, (index, head)) else { return false };
         let others =
