@@ -93,8 +93,8 @@ fn main() -> ExitCode {
     let cli: Cli = rille_program::arguments();
     // The log has a thread, so these come first.
     rille_program::heed_children();
-    if matches!(cli.command, Command::Node(_)) {
-        rille_daemon::keep_freed_memory();
+    if matches!(cli.command, Command::Node(_) | Command::Tether(_)) {
+        rille_daemon::set_up_heap();
     }
     logging::start(cli.log);
     let outcome = cli.command.run();

@@ -12,6 +12,7 @@ use crate::boot::Boot;
 use crate::clock::Clock;
 use crate::directory::{Identity, open_disk};
 use crate::files::Connections;
+use crate::hangups::Revocable;
 use crate::rest::Rest;
 use crate::room::with_reserve;
 use crate::{fingerprint, growth};
@@ -25,6 +26,7 @@ pub struct Shared {
     pub identity: Identity,
     pub clock: Clock,
     pub connections: Connections,
+    pub revocable: Revocable,
     dir: NodeDir,
     rest: Rest,
     is_path_in_use: bool,
@@ -48,6 +50,7 @@ impl Shared {
             identity,
             clock,
             connections,
+            revocable: Revocable::default(),
             dir,
             rest: Rest::default(),
             is_path_in_use: false,
@@ -158,6 +161,11 @@ impl Shared {
         Ok(action(boot, now))
     }
 
+    /// For a look that needs no time, and so spares reading the clocks.
+    pub fn look<T>(&self, look: impl FnOnce(&Boot) -> T) -> Option<T> {
+        lock(&self.boot).as_ref().ok().map(look)
+    }
+
     /// Gives the node an input, after which the driver polls it.
     pub fn give_input<T>(&self, action: impl FnOnce(&mut Boot, Time) -> T) -> Result<T, Down> {
         self.wake_driver();
@@ -170,7 +178,7 @@ impl Shared {
     }
 
     pub fn boot_id(&self) -> Result<BootId, Down> {
-        self.with_boot(|boot, _| boot.id)
+        lock(&self.boot).as_ref().map(|boot| boot.id).map_err(Down::clone)
     }
 
     /// Like [`with_boot`](Self::with_boot), for a caller whose call or subscription belongs to the boot `id`.
