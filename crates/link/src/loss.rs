@@ -34,6 +34,8 @@ const PRIOR_FRAME: Duration = ms(3);
 
 /// Counts only the time in which links are up.
 pub struct Losses {
+    /// What is assumed before any frame.
+    guess: Tally,
     radio: Tally,
     links: Vec<Tally>,
     prior_persistence: f64,
@@ -59,7 +61,7 @@ impl Losses {
             .min(PRIOR_FRAME.div_duration_f64(intervals.full_frame));
         let is_frugal = !intervals.broadcast && intervals.beacon_round > PRIOR_ROUND * 2;
         let prior_persistence = if is_frugal { 0.0 } else { PRIOR_PERSISTENCE * speed.min(1.0) };
-        Self { radio, links: vec![radio; team.nodes.len()], prior_persistence, is_frugal }
+        Self { guess: radio, radio, links: vec![radio; team.nodes.len()], prior_persistence, is_frugal }
     }
 
     /// Notes a frame of `node` that came after `missed` lost ones. `is_typical`: whether its link says anything of the others.
@@ -68,6 +70,11 @@ impl Losses {
             self.radio.note(missed, PRIOR_RADIO_FRAMES);
         }
         self.links[node.index()].note(missed, PRIOR_LINK_FRAMES);
+    }
+
+    /// Starts again on the link to `node`, whose frames have only seemed to be lost.
+    pub fn forget(&mut self, node: NodeId) {
+        self.links[node.index()] = self.guess;
     }
 
     /// Takes over what `other` knows of the link to `node`.

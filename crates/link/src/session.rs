@@ -28,6 +28,9 @@ const COMMON_CHANCE: f64 = 0.05;
 /// More lost frames than this, in a silence of this length, are taken for an outage.
 const OUTAGE_FRAMES: u8 = 3;
 const OUTAGE_SILENCE: Duration = ms(700);
+/// A count that is so far on is nearer the other way round.
+const BACKWARDS: u8 = 64;
+const JUST_BACKWARDS: u8 = 116;
 /// A frame that was held up excuses as much more silence, up to this.
 const LONGEST_EXCUSE: Duration = ms(2000);
 /// A node that was paused waits for this many of a neighbour's frames, since a full socket drops the newest.
@@ -54,6 +57,8 @@ pub struct Session {
     /// The same for direct frames, which a radio may queue apart.
     pub(super) direct_stamp: Time,
     count: u8,
+    /// The count before the last that did not follow on.
+    count_left: u8,
     pub(super) lag: LagMeter,
     pub(super) doze: Doze,
     pub opened_at: Time,
@@ -97,6 +102,7 @@ impl Session {
             stamp: envelope.stamp,
             direct_stamp: envelope.stamp,
             count: preamble.count.wrapping_sub(1),
+            count_left: preamble.count.wrapping_sub(1),
             lag: LagMeter::default(),
             doze: Doze::new(now),
             opened_at: now,
@@ -146,6 +152,12 @@ impl Session {
         preamble.frames_since(self.count)
     }
 
+    /// Whether this frame goes back a few counts, or to one that was left. Its sender then has two interfaces on this network, which count apart.
+    pub(super) fn is_counted_apart(&self, preamble: Preamble) -> bool {
+        let least = if preamble.frames_since(self.count_left) == 0 { BACKWARDS } else { JUST_BACKWARDS };
+        self.missed_before(preamble) >= least
+    }
+
     /// Whether the frames before this one were probably sent while the link was down, and so say nothing of its losses.
     pub(super) fn ends_outage(&self, now: Time, preamble: Preamble) -> bool {
         self.missed_before(preamble) > OUTAGE_FRAMES && now > self.heard_at + OUTAGE_SILENCE
@@ -172,7 +184,7 @@ impl Session {
         }
         let wait = self.lag.wait(arrived, envelope.stamp, (bytes, airtime));
         if self.missed_before(preamble) > 0 {
-            self.resumed_at = arrived - wait - airtime;
+            (self.resumed_at, self.count_left) = (arrived - wait - airtime, self.count);
         }
         (self.stamp, self.count, self.hears) = (envelope.stamp, preamble.count, preamble.hears);
         (self.heard_at, self.spoke_at) = (now, arrived - wait - airtime);

@@ -63,3 +63,14 @@ fn a_node_notices_that_a_teammate_hears_all_its_interfaces_on_one() {
     let (pair, _) = play(|node, now, transmit| _ = node.handle_frame(now, &transmit.frame));
     assert!(pair.nodes[0].interfaces_overlap());
 }
+
+#[test]
+fn interfaces_that_count_their_frames_apart_do_not_pass_for_a_lossy_link() {
+    let (pair, _) = play(|node, now, transmit| {
+        if transmit.radio < 2 {
+            node.handle_frame(now, &transmit.frame);
+        }
+    });
+    let loss = pair.nodes[1].status(pair.now).peers[0].loss;
+    assert!(loss < 0.5, "{loss}");
+}
