@@ -1044,3 +1044,8 @@ They now demand the wait, and the grant after the operator's word. A node withou
 
 `the_newest_findings_of_each_origin_are_spared_and_the_rest_make_room` has a write refused by 162 bytes, and counts what pruning leaves. Once the log also saved its clock's stretches, a seal freed 57 kB first, and nothing had to be pruned.
 It now has a second write refused, and counts as before.
+
+## A proxy that hid its caller's death
+
+`child-keeps-dead-callers-command-waiting --c` failed once on dc77836d. The caller was killed with bytes unread, so the script's proxy got a reset, and its thread ended without closing the node's side.
+The node had nothing to notice. The proxy now passes a reset on like an end. The limits, the timing and the verdict are the same.

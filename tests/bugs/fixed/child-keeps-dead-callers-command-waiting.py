@@ -6,6 +6,7 @@ The robot must get only the next command.
 """
 # Variants: --c
 
+import contextlib
 import socket
 import subprocess
 import sys
@@ -48,8 +49,9 @@ proxy.listen()
 
 
 def forward(source: socket.socket, sink: socket.socket) -> None:
-    while data := source.recv(1 << 16):
-        sink.sendall(data)
+    with contextlib.suppress(ConnectionError):
+        while data := source.recv(1 << 16):
+            sink.sendall(data)
     sink.shutdown(socket.SHUT_RDWR)
 
 
