@@ -6,6 +6,6 @@
 
 **Fix.** A count that goes back a few frames, or to where it was left, starts the link's tally again.
 
-**Left.** A cable that is plugged in late can still cause one such step, and a false alarm of some 20 s.
+**Left.** In 40 runs none failed, but three took 31 to 34 s where most take 1.5 s. That is not traced. A cable that is plugged in late can still cause one such step, and a false alarm of some 20 s.
 
 **Test.** That one, and `interfaces_that_count_their_frames_apart_do_not_pass_for_a_lossy_link`.
