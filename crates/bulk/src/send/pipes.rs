@@ -41,7 +41,8 @@ impl Offers {
             // Carriers count only where they are the way.
             let owed = cx.store.owed_to(offer.run) & cx.radio.neighbours;
             let needing = if (owed & piping.fed[0]).is_empty() { offer.want } else { offer.want & owed };
-            !is_for_all(offer) && fed_with(offer).covers(needing)
+            let has_pipes = !piping.piped.is_empty() && piping.piped.covers(needing);
+            has_pipes && offer.class != Class::Claims || !is_for_all(offer) && fed_with(offer).covers(needing)
         };
         let is_left = |offer: &Offer| offer.leads && offer.class == Class::Key && !is_piped(offer);
         if !self.bytes.iter().any(is_left) {
@@ -77,7 +78,8 @@ impl Bulk {
             if last.replace(no) != Some(no) {
                 bytes += self.views[no as usize].survey.offers.unsurveyed;
                 let audience = self.lacking(cx, no) & cx.store.owed_to(no) & cx.radio.neighbours;
-                waiting.audience = waiting.audience.max(audience.len());
+                // A broadcast would leave out those whom pipes feed.
+                waiting.audience = waiting.audience.max((audience - cx.radio.piping.fed[0]).len());
             }
             waiting.origins.insert(origin);
             waiting.bytes += bytes;

@@ -164,9 +164,8 @@ impl Medium {
         bids[self.me] = Bid { worth: self.worth.of(links), backlog: Bid::MOST_BACKLOG };
         let frames = if self.intervals.broadcast { self.tuning.burst } else { 0.3 };
         let committed = self.grid.frames_committed(&self.intervals, &self.tuning);
-        // A node's bid for its pipes hides that for its broadcasts, so all bidders get the same.
         self.bidders = bids.values().filter(|bid| bid.backlog > 0).count() as u32;
-        let left_by_pipes = self.left_by_pipes.map(|left| left / f64::from(self.bidders));
+        let left_by_pipes = self.own_left_by_pipes(links);
         let share = self.own_share.among(self.me, known, bids, committed, &self.tuning);
         let starved = self.pacer.advance(
             now,
@@ -254,12 +253,23 @@ impl Medium {
 
     pub(super) fn bid(&self, now: Time, links: &Links) -> Bid {
         let bytes = self.outlets.iter().map(|outlet| outlet.backlog).fold(0, u64::saturating_add);
-        let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64));
+        // A guarded body that the pacer lets no broadcast fill would be lost to the others' pipes.
+        let left = self.own_left_by_pipes(links).filter(|_| self.is_guarded);
+        let most = left.map(|left| left * self.grid.frames_committed(&self.intervals, &self.tuning));
+        let most = most.map_or(u64::MAX, |frames| frames.ceil() as u64);
+        let backlog = share::backlog(bytes.div_ceil(self.intervals.frame_bytes as u64).min(most));
         let bid = Bid { worth: self.worth.of(links), backlog };
         match now < self.pressed_until {
             true => Bid { worth: Bid::PRESSED, backlog: Bid::MOST_BACKLOG },
             false => self.pipe_bid.map_or(bid, |pipes| pipes.beside(bid, self.is_guarded)),
         }
+    }
+
+    /// This node's part of the air that pipes leave to broadcasts. A bid for pipes hides that for broadcasts, so all bidders get the same.
+    /// But those out of hearing cannot serve its listeners.
+    fn own_left_by_pipes(&self, links: &Links) -> Option<f64> {
+        let near = if self.is_guarded { links.neighbours.len() as u32 + 1 } else { u32::MAX };
+        self.left_by_pipes.map(|left| left / f64::from(self.bidders.min(near)))
     }
 
     /// The place of the gauge for the frames of `node`.

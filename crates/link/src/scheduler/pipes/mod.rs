@@ -94,6 +94,8 @@ pub struct Pipes {
     needs_slot_until: Time,
     /// How many frames may be unanswered, as far as the queue goes.
     window: f64,
+    /// The [place](Pipe::place) of the last burst.
+    place: Time,
     /// When any frame last arrived.
     heard_at: Time,
     /// The frames without bulk that leave at once, and the size to which each is padded.
@@ -131,6 +133,7 @@ impl Pipes {
             trickle_at: now,
             needs_slot_until: Time::ZERO,
             window: 2.0,
+            place: Time::ZERO,
             heard_at: now,
             due: VecDeque::new(),
             poll_at: Time::NEVER,
@@ -195,6 +198,10 @@ impl Pipes {
     /// Each has an equal part of those, or what the others leave.
     fn window(&self, medium: &Medium) -> u32 {
         let most = self.most_window(medium);
+        // Between guarded slots only a body's winner sends, and it [asks first](Self::burst_frames) whether a link is still there.
+        if medium.is_guarded {
+            return (self.window as u32).max(2).min(most);
+        }
         let windows = if self.is_wary { WARY_WINDOWS } else { medium.tuning.pipe_windows };
         let all = f64::from(most) * windows;
         let left = if self.is_wary { 0.0 } else { all - self.others_flying };

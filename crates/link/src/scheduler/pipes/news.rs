@@ -27,7 +27,8 @@ pub const LOST_TIME: Duration = ms(600);
 const WARY_TIME: Duration = ms(3000);
 /// A pipe is in use for this long after its last bulk.
 pub const BUSY_TIME: Duration = ms(400);
-/// One that has had none for this long is measured anew. So is one that has rested for the shorter time when links change.
+/// One that has had none for this long is measured anew. So is one that has rested for the shorter time when links change,
+/// except between guarded slots, where most rest that long and each turn begins with a question.
 const IDLE_TIMES: [Duration; 2] = [ms(30_000), ms(2000)];
 /// A pipe has a backlog from this much air on. With less it has time to spare, and nothing need give way to it.
 const BACKLOG_AIR: Duration = ms(150);
@@ -35,8 +36,8 @@ const BACKLOG_AIR: Duration = ms(150);
 const TRICKLE_SHARE: f64 = 0.01;
 /// `pipe_rest` is for up to this many listeners that no pipe feeds.
 const FEW_LISTENERS: f64 = 3.0;
-/// What scouts and questions bid for, in full frames at the base rate.
-const SEARCH_FRAMES: u64 = 3;
+/// What scouts and questions bid for, in full frames at the base rate. Most bodies that more would win stay idle.
+const SEARCH_FRAMES: u64 = 1;
 
 impl Pipe {
     fn is_busy(&self, now: Time) -> bool {
@@ -155,7 +156,7 @@ impl Pipes {
         let frames = backlog.div_duration_f64(medium.intervals.full_frame).ceil() as u64;
         let frames =
             frames.max(if now < self.needs_slot_until || !served.is_empty() { SEARCH_FRAMES } else { 0 });
-        let is_hungry = busy().any(|(_, pipe)| pipe.is_hungry());
+        let is_hungry = busy().any(|(_, pipe)| pipe.is_hungry(medium));
         let dearness = own_price
             .zip(least_price)
             .filter(|_| !is_hungry)
@@ -173,7 +174,9 @@ impl Pipes {
         let candidates = if least_price.is_some() { links.neighbours } else { reached };
         let fed =
             |class: usize| candidates.iter().filter(|node| self.news[node.index()].is_fed[class]).collect();
-        self.piping = Piping { is_in_use: true, fed: [fed(0), fed(1)], may_trickle: false, next_hops };
+        let own: NodeSet = airs.iter().map(|(node, _)| *node).collect();
+        let piped = if medium.is_guarded { own & fed(0) } else { NodeSet::EMPTY };
+        self.piping = Piping { is_in_use: true, fed: [fed(0), fed(1)], piped, may_trickle: false, next_hops };
 
         self.own_news = PipeNews {
             price: price.map(Cost::of),
@@ -213,7 +216,7 @@ impl Pipes {
             self.wary_until = now + WARY_TIME;
         }
         self.is_wary = now < self.wary_until || self.broadcasts.is_strained();
-        let idle_time = IDLE_TIMES[usize::from(has_lost && self.search.hurry(now))];
+        let idle_time = IDLE_TIMES[usize::from(has_lost && self.search.hurry(now) && !medium.is_guarded)];
         for pipe in &mut self.pipes {
             pipe.take_if(|pipe| {
                 pipe.flying() == 0 && (now > pipe.used_at.max(pipe.opened_at) + idle_time || !self.is_allowed)

@@ -15,6 +15,8 @@ const KEY_PRICE: u32 = 32;
 /// In shares of what broadcasts could bring a listener: from where its pipes get dearer, and up to where they give way to none.
 const LEAST_INTAKE: f64 = 0.25;
 const HUNGRY_INTAKE: f64 = 0.8;
+/// Between guarded slots, broadcasts bring a listener only this share of their rate.
+const GUARDED_INTAKE: f64 = 0.3;
 /// A radio may take this long for a frame. A longer steady delay is not air.
 const RADIO_DELAY: Duration = Duration::from_micros(1500);
 /// How long the least spacing and lag count. On a busy channel few frames have no wait on any hop.
@@ -57,8 +59,9 @@ pub struct Pipe {
     pub proved: Option<Duration>,
     /// Of its frames, and of the answers.
     lags: [Least<FineClock>; 2],
-    /// What the last answer took.
+    /// What the last answer took, and when it came.
     pub last_trip: Duration,
+    pub answered_at: Time,
     pub offered: NodeSet,
     pub granted: NodeSet,
     /// How many times in a row it has been granted nothing.
@@ -73,6 +76,8 @@ pub struct Pipe {
     pub survey_at: Time,
     pub ask_at: Time,
     pub turn_at: Time,
+    /// Its place among this node's pipes between guarded slots, as in start-time fair queueing. Each burst puts it back by its price.
+    pub place: Time,
 }
 
 struct OpenBurst {
@@ -118,8 +123,8 @@ impl Pipe {
     }
 
     /// Whether its listener gets less than broadcasts could bring it.
-    pub fn is_hungry(&self) -> bool {
-        self.intake < HUNGRY_INTAKE
+    pub fn is_hungry(&self, medium: &Medium) -> bool {
+        self.intake < if medium.is_guarded { GUARDED_INTAKE } else { HUNGRY_INTAKE }
     }
 
     /// When its last question is repeated, or else given up.
@@ -158,7 +163,7 @@ impl Pipe {
         let Some(question) = place.and_then(|place| self.questions.drain(..=place).next_back()) else {
             return false;
         };
-        (self.last_trip, self.reminders) = (now - question.asked_at, 0);
+        (self.last_trip, self.answered_at, self.reminders) = (now - question.asked_at, now, 0);
         (self.granted, self.intake) = (answer.granted, answer.intake.time().as_secs_f64());
         self.proved = self.proved.into_iter().chain(self.last_trip.checked_div(question.frames)).min();
         self.refusals = if (self.granted & self.offered).is_empty() { self.refusals + 1 } else { 0 };

@@ -9,6 +9,8 @@ use rille_wire::intervals::ms;
 pub const SCOUT_TIME: Duration = Duration::from_micros(800);
 /// The backlog in frames that is worth a search: before pipes have been seen on this radio, and afterwards.
 const LEAST_FRAMES: [u64; 2] = [1000, 10];
+/// Among hidden nodes a far shorter one takes as long. From this on, each neighbour there gets one scout in any case.
+const FIRST_LOOK_FRAMES: u64 = 100;
 /// The share of the air in which all nodes together search: at those times, and while they are eager.
 const SHARES: [f64; 3] = [0.004, 0.008, 0.1];
 /// Most radios have no fast link. Until a pipe has been seen, each so many scouts add one to the factor by which the first share is cut, up to this.
@@ -146,21 +148,29 @@ impl Scouting {
         self.targets[node.index()].misses = 0;
     }
 
+    /// The neighbours that have never been scouted, if the backlog is worth a first look.
+    pub fn unseen(&self) -> NodeSet {
+        let is_worth_it = self.frames >= FIRST_LOOK_FRAMES && !self.is_strained;
+        let is_unseen = |node: &NodeId| is_worth_it && self.targets[node.index()].scouted_at == Time::ZERO;
+        self.wanting.iter().filter(is_unseen).collect()
+    }
+
     /// The next scout's time and addressee, of `nodes`. `relays` may bring records nearer to their recipients, and those `on_way` are known to.
-    /// A scout from each node around here takes `round`.
+    /// The `unseen` get one whatever the backlog is. A scout from each node around here takes `round`.
     pub fn next(
         &self,
         now: Time,
         nodes: NodeSet,
-        [relays, on_way]: [NodeSet; 2],
+        [relays, on_way, unseen]: [NodeSet; 3],
         round: Duration,
     ) -> Option<(Time, NodeId)> {
         let has_seen = self.has_seen(now) && !self.is_strained;
         let has_backlog = self.frames >= LEAST_FRAMES[usize::from(has_seen)];
-        if !has_backlog && !has_seen || self.is_in_debt() {
+        let nodes = if has_backlog || has_seen { nodes } else { nodes & unseen };
+        if nodes.is_empty() || self.is_in_debt() {
             return None;
         }
-        let likely = on_way | if has_backlog { self.wanting } else { NodeSet::EMPTY };
+        let likely = on_way | if has_backlog { self.wanting } else { unseen };
         let vain = if self.seen_until == Time::ZERO { self.scouts } else { 0 };
         let tiring = MOST_TIRING.min(1 + vain / TIRING_SCOUTS);
         let turn = |node: NodeId| {

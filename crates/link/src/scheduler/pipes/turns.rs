@@ -30,6 +30,8 @@ const MOST_PATIENCE: f64 = 32.0;
 const LONGEST_WAIT: Duration = ms(400);
 /// A frame counts as this many times its least air, for the radio's back-off and retransmissions.
 const USUAL_AIR: f64 = 1.2;
+/// Between guarded slots, an answer shows for this long that a link is there. That is about a body.
+const ANSWER_TIME: Duration = ms(10);
 
 /// What is to be sent next.
 pub enum PipeTurn {
@@ -90,13 +92,15 @@ impl Pipes {
             if links.neighbours.contains(node)
                 && flying + frames.min(window / 2 + 1) <= window
                 && overdue_at > now
+                && !(medium.is_guarded && pipe.is_waiting())
             {
+                let place = if medium.is_guarded { pipe.place.max(self.place) } else { pipe.turn_at };
                 let frame = self.frame_air(medium, pipe);
                 let (at, air) = fit(pipe.next_at, frame * 3 / 2);
                 let fitting = (air.div_duration_f64(frame) - 0.5) as u32;
                 let is_measured = pipe.is_open && (pipe.samples >= PROBES || pipe.used_at >= pipe.opened_at);
                 if is_measured && (flying + frames <= window || self.is_pipelined(medium, pipe)) {
-                    turns.push((at, pipe.turn_at, node, TurnKind::Burst(frames.min(fitting))));
+                    turns.push((at, place, node, TurnKind::Burst(frames.min(fitting))));
                 } else if !is_measured && !pipe.is_waiting() && flying + 2 <= window {
                     // Frames that come sooner than so many broadcasts could are proof, whatever they have waited.
                     let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
@@ -108,7 +112,7 @@ impl Pipes {
                         () if seems_fast && flying + proof <= self.most_window(medium) => proof,
                         () => 2,
                     };
-                    turns.push((at, pipe.turn_at, node, TurnKind::Probe(frames.min(fitting).max(2))));
+                    turns.push((at, place, node, TurnKind::Probe(frames.min(fitting).max(2))));
                 }
             }
         }
@@ -154,12 +158,15 @@ impl Pipes {
             return None;
         }
         let nodes = links.served() & (links.neighbours - self.all().map(|(node, _)| node).collect());
-        let relays = if medium.is_busy { self.ways.relays(nodes, &self.news) } else { Default::default() };
+        let [relays, on_way] =
+            if medium.is_busy { self.ways.relays(nodes, &self.news) } else { Default::default() };
+        let unseen =
+            if medium.is_guarded && links.has_hidden(now) { self.search.unseen() } else { NodeSet::EMPTY };
         // Before pipes have been seen, only those search who have a backlog.
         let sharers = links.neighbours.len() as u32 + 1;
         let round =
             scout_air(medium) * if self.is_in_use(now) { sharers } else { sharers.min(medium.bidders) };
-        self.search.next(now, nodes, relays, round)
+        self.search.next(now, nodes, [relays, on_way, unseen], round)
     }
 
     /// What a full frame of a pipe is expected to take.
@@ -177,8 +184,9 @@ impl Pipes {
     /// The frames that a pipe's next burst may have.
     fn burst_frames(&self, now: Time, medium: &Medium, pipe: &Pipe) -> u32 {
         match self.window(medium) {
-            // The link may have fallen meanwhile.
+            // The link may have fallen meanwhile. The radio would then try each frame at length, while this node's records wait.
             _ if now > pipe.used_at + BUSY_TIME => 2,
+            _ if medium.is_guarded && now > pipe.answered_at + ANSWER_TIME => 2,
             window if self.is_pipelined(medium, pipe) => (window / 2).max(2),
             window => window,
         }
@@ -266,12 +274,15 @@ impl Pipes {
             return Some(Burst { kind: DirectKind::More, origins, delay, air });
         }
         let dearness = self.least_price.map_or(1.0, |least| pipe.price(medium, most).div_duration_f64(least));
-        // Between guarded slots its bid sees to that.
-        if dearness > DEARER && has_bulk && !medium.is_guarded && !pipe.is_hungry() {
+        let dearness = if pipe.is_hungry(medium) { 1.0 } else { dearness.max(1.0) };
+        let patience = dearness.powf(medium.tuning.pipe_power).min(MOST_PATIENCE);
+        if has_bulk && medium.is_guarded {
+            // It gives way to other nodes' pipes by its bid. A body that it has won is not left idle.
+            self.place = self.place.max(pipe.place);
+            pipe.place = self.place + (air * pipe.frames).mul_f64(patience);
+        } else if has_bulk && dearness > DEARER {
             // On a busy channel the cheap pipes' bursts take as long as this one's, and not just their air.
-            let wait = (cost * pipe.frames)
-                .max(pipe.last_trip)
-                .mul_f64(dearness.powf(medium.tuning.pipe_power).min(MOST_PATIENCE));
+            let wait = (cost * pipe.frames).max(pipe.last_trip).mul_f64(patience);
             pipe.next_at = now + wait.min(LONGEST_WAIT);
         }
         let question = pipe.ask(now, medium, cost, pipe.has_backlog());

@@ -95,6 +95,7 @@ impl Slotted {
             self.queuing_until = now + Duration::from_secs_f64(medium.tuning.serial_for);
         }
         let calm = self.calm.advance(now, medium, links, traffic.longest_round);
+        self.slots.has_pipes = medium.pipe_bid.is_some();
         self.slots.advance(now, links, medium.slowdown.step(now), medium.delay.jitter(), calm);
         if calm.is_some() && medium.is_guarded && self.slots.is_serial() {
             medium.pacer.lose_guards();

@@ -29,6 +29,8 @@ use crate::scheduler::Tuning;
 
 /// A node whose clock differs is greeted by that clock for this long after it was heard.
 const FOREIGN_TIME: Duration = ms(400);
+/// For this long after a node has been alone, any teammate that it knows nothing of may be a neighbour whose frames have been lost.
+const FIRST_MEETING_TIME: Duration = ms(2000);
 /// Clocks that differ by more than this make home slots overlap with bodies.
 const FOREIGN_MICROS: i64 = 700;
 /// The most that jitter takes from each end of a body.
@@ -70,6 +72,10 @@ pub struct Slots {
     /// The round of the last call, and the nodes that were heard then.
     round: i64,
     heard: NodeSet,
+    /// When it last heard nobody.
+    alone_at: Time,
+    /// Whether it may send in pipes.
+    pub has_pipes: bool,
     plan: Plan,
     is_plan_stale: bool,
     has_table: bool,
@@ -116,6 +122,8 @@ impl Slots {
             foreign: (0, Time::ZERO),
             round: 0,
             heard: NodeSet::EMPTY,
+            alone_at: now,
+            has_pipes: false,
             plan: Plan::default(),
             is_plan_stale: true,
             has_table: true,
@@ -167,7 +175,14 @@ impl Slots {
         let calm = calm.filter(|_| !links.schema.is_large());
         let may_open = self.team.len() <= MOST_SERIAL_NODES || calm.is_some();
         self.is_serial = may_open && slowness == 0 && self.serial.holds(now);
-        let has_table = self.hidden.advance(now, links);
+        if self.heard.is_empty() {
+            self.alone_at = now;
+        }
+        // Open slots would fill the air in which such a teammate has to be heard.
+        let is_meeting = self.grid.is_shared()
+            && now < self.alone_at + FIRST_MEETING_TIME
+            && !(links.heard | links.layout.beyond).covers(links.members);
+        let has_table = self.hidden.advance(now, links) || is_meeting;
         // Where the radio keeps frames apart, they had better stay as they are and be fewer.
         let slowness = if has_table { slowness } else { 0 };
         // Far nodes that shared slots would overfill a serial radio's one channel.
@@ -295,7 +310,14 @@ impl Slots {
             }
         }
         let forgotten = now - Duration::from_secs_f64(self.tuning.memory);
-        let near = self.team.iter().filter(|&node| self.peers[node].near_at >= Some(forgotten)).collect();
+        let is_near = |node: &NodeId| {
+            self.peers[*node].near_at >= Some(forgotten)
+                || entries[node.index()].is_none() && now < self.alone_at + FIRST_MEETING_TIME
+        };
+        // A pipe's listener answers, and its radio acknowledges each frame. So that listener's rivals are near too.
+        let listeners = if self.has_pipes { links.heard } else { NodeSet::EMPTY };
+        let near = self.team.iter().filter(is_near).collect();
+        let near = listeners.iter().fold(near, |near: NodeSet, node| near | election.rivals(node));
         let round = Round { number: self.round, me: self.me, grid: &self.grid, election: &election };
         self.plan = Plan::guarded(&round, near, micros((jitter * self.tuning.jitter_guard).min(MOST_MARGIN)));
         self.has_hidden_rivals = election.has_hidden_rivals(self.me);
