@@ -175,7 +175,12 @@ impl Pipes {
         let fed =
             |class: usize| candidates.iter().filter(|node| self.news[node.index()].is_fed[class]).collect();
         let own: NodeSet = airs.iter().map(|(node, _)| *node).collect();
-        let piped = if medium.is_guarded { own & fed(0) } else { NodeSet::EMPTY };
+        // Where it has pipes to most, those pass records on to the rest.
+        let piped = match medium.is_guarded {
+            true if own.len() * 2 >= links.neighbours.len() => fed(0),
+            true => fed(0) & own,
+            false => NodeSet::EMPTY,
+        };
         self.piping = Piping { is_in_use: true, fed: [fed(0), fed(1)], piped, may_trickle: false, next_hops };
 
         self.own_news = PipeNews {
