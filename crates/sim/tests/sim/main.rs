@@ -11,6 +11,7 @@ mod deadline;
 mod drain;
 mod faded;
 mod fairness;
+mod hidden;
 mod hubs;
 mod idle_links;
 mod large_teams;

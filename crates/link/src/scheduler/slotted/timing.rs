@@ -36,9 +36,9 @@ const LEAST_CUT_BYTES: usize = 400;
 const SHORT_FRAMES: u64 = 3;
 /// About the size of a frame that has one retransmission.
 const SHORT_BYTES: usize = 150;
-/// On a slowed channel a last call leaves outside a slot no sooner than this after the last frame. Closer ones ruin so many of hidden
-/// nodes' frames that those need last calls too.
-const SLOWED_CALL_GAP: Duration = ms(40);
+/// Among hidden nodes a last call leaves outside a slot no sooner than this after the last frame. Closer ones ruin so many of their
+/// frames that they need last calls too.
+const CALL_GAP: Duration = ms(40);
 
 /// What one outlet's next frame is worked out from.
 struct Asking<'a> {
@@ -210,10 +210,9 @@ impl Asking<'_> {
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
             _ if !slots.has_hidden_rivals() || now < slotted.queuing_until => (due, reason),
-            Reason::LastCall if !demand.is_surging && medium.grid.slowness == 0 => (due, reason),
             Reason::LastCall if !demand.is_surging => {
                 let slot = fit(due, medium.airtime(rate, SHORT_BYTES), true);
-                (slot.min(due.max(outlet.after(SLOWED_CALL_GAP))), reason)
+                (slot.min(due.max(outlet.after(CALL_GAP))), reason)
             }
             Reason::Overflow => (fit(due, least_air, false), reason),
             _ => (fit(due, medium.airtime(rate, SHORT_BYTES), true), reason),

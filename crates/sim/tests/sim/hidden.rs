@@ -1,0 +1,37 @@
+//! Among hidden nodes, fast links get the air and tries do not destroy each other.
+
+use std::ops::RangeInclusive;
+
+use rille_check::{Promise, Report};
+use rille_scenario::Scenario;
+
+/// Plays some seeds, which may break no promise but P6.
+fn play_seeds(text: &str, seeds: RangeInclusive<u64>) -> Vec<Report> {
+    let play = |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
+        let report = rille_sim::simulate(&scenario).unwrap().report;
+        assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
+        report
+    };
+    seeds.map(play).collect()
+}
+
+fn mean(reports: &[Report], figure: impl Fn(&Report) -> f64) -> f64 {
+    reports.iter().map(figure).sum::<f64>() / reports.len() as f64
+}
+
+#[test]
+fn mission_critical_records_do_not_keep_the_air_from_fast_links() {
+    let reports = play_seeds(include_str!("../hidden/yard.toml"), 1..=3);
+    let goodput = mean(&reports, |report| report.goodput_bps);
+    let critical = mean(&reports, |report| report.types["stack"].delivered_share);
+    assert!(goodput > 5e6 && critical > 0.8, "{goodput} {critical}");
+}
+
+#[test]
+fn last_calls_on_faint_links_do_not_drown_in_their_collisions() {
+    let reports = play_seeds(include_str!("../hidden/faint-field.toml"), 1..=3);
+    let collided = mean(&reports, |report| report.air.collided_share);
+    let goodput = mean(&reports, |report| report.goodput_bps);
+    assert!(collided < 0.14 && goodput > 1.6e6, "{collided} {goodput}");
+}
