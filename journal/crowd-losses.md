@@ -20,7 +20,7 @@ The target now follows the writers. Seeds 21 to 26, on 338cd33d with this change
 
 On seeds 11 to 13, 0.7.0 delivers 44.8 and 73.5 in the first two, and the full queue 45.0 and 73.3.
 
-**Counting only known writers** cost a crowd whose poses begin 1.5 s after it meets: the load had risen by then. Eighteen writers with carrier sense and 15% loss delivered 30.6 in place of 35.2 over 20 s, on seeds 1 to 5. So until any has written, all count as writers for 3 s after a meeting.
+**Counting only known writers** cost a crowd whose poses begin 1.5 s after it meets: the load had risen by then. Eighteen writers with carrier sense and 15% loss delivered 30.6 in place of 35.2 over 20 s, on seeds 1 to 5. So for 3 s after a meeting all count as writers, until some have written and no further one has appeared for 300 ms. Without that last wait, one run in six of 24 writers with carrier sense began with a jam.
 
 **A longer queue for many writers** does not work. With `contenders` at 10, 14 and 20, `throng` with carrier sense had 6, 198 and 763 late in three runs of 20 s, and delivered 24, 20 and 2. Without collisions, 24 writers would gain two points.
 

@@ -36,8 +36,9 @@ const DOUBT_PAUSE: Duration = ms(20);
 const PRESSED_TIME: Duration = ms(1000);
 /// Nodes that wait for each other's frames say within this time that they hear each other.
 const MEETING_TIME: Duration = ms(700);
-/// While none has written a time-sensitive record, nodes count as writers for this long after they meet. Their applications may be starting.
+/// Applications may be starting for this long after nodes meet. They have once no further writer has appeared for the second time.
 const FIRST_WRITE_TIME: Duration = ms(3000);
+const NEXT_WRITER_TIME: Duration = ms(300);
 /// However many nodes contend, this much of the queue's target is left.
 const LEAST_QUEUE_SHARE: f64 = 0.4;
 /// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
@@ -57,6 +58,9 @@ pub struct Slotted {
     /// When the home slot was last used, and when its frame last had the clock.
     home_at: Time,
     clock_told_at: Time,
+    /// How many nodes write time-sensitive records, and when that last rose.
+    origins: usize,
+    new_writer_at: Time,
     /// Whether the others know that this node has bulk to send.
     has_bid: bool,
 }
@@ -73,6 +77,8 @@ impl Slotted {
             reports_at: now,
             home_at: Time::ZERO,
             clock_told_at: Time::ZERO,
+            origins: 1,
+            new_writer_at: Time::ZERO,
             has_bid: false,
         }
     }
@@ -107,10 +113,7 @@ impl Slotted {
         medium.contention = self.contention.wait();
         medium.has_hidden = self.slots.has_table();
         let Tuning { hidden_target, queue_target, contenders, .. } = medium.tuning;
-        // A node without time-sensitive records has no frame that must leave in this round.
-        let is_new = |node| now < links.session(node).since + FIRST_WRITE_TIME;
-        let is_starting = !medium.has_writers && links.heard.iter().any(is_new);
-        let writers = (links.heard.len() + 1).min(if is_starting { usize::MAX } else { traffic.origins });
+        let writers = self.count_writers(now, links, traffic);
         let spread = (contenders / writers as f64).clamp(LEAST_QUEUE_SHARE, 1.0);
         medium.queue_frames = if medium.has_hidden { hidden_target } else { queue_target * spread };
         if medium.has_writers
@@ -121,6 +124,17 @@ impl Slotted {
             medium.pacer.pauses.pause(now, DOUBT_PAUSE);
         }
         medium.advance(now, links, |node| self.slots.bid_of(node, links));
+    }
+
+    /// How many nodes contend in every round, because they write time-sensitive records. While applications are starting, all may.
+    fn count_writers(&mut self, now: Time, links: &Links, traffic: &Traffic) -> usize {
+        if std::mem::replace(&mut self.origins, traffic.origins) < traffic.origins {
+            self.new_writer_at = now;
+        }
+        let is_new = |node| now < links.session(node).since + FIRST_WRITE_TIME;
+        let is_starting = (traffic.origins <= 1 || now < self.new_writer_at + NEXT_WRITER_TIME)
+            && links.heard.iter().any(is_new);
+        (links.heard.len() + 1).min(if is_starting { usize::MAX } else { traffic.origins })
     }
 
     /// Notes the bid of a frame, and adds the clock and the table if it is the home frame.
