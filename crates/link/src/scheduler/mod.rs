@@ -171,7 +171,8 @@ impl Scheduler {
         if let Some(timer) = &mut self.timer
             && !matches!(timer.reason, Reason::Overflow | Reason::Record | Reason::Bulk)
             && let on_trial = self.auto_rate.iter().map(|auto_rate| auto_rate.trial.clear_at(now, links))
-            && let clear_at = on_trial.fold(self.mesh.open_at(), Time::max)
+            && let clear_at =
+                on_trial.fold(self.mesh.open_at(timer.reason, self.medium.queue(now)), Time::max)
             && clear_at > timer.at.max(now)
         {
             *timer = Timer { at: clear_at, is_home: false, ..*timer };

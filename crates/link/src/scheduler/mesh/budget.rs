@@ -11,7 +11,7 @@ use rille_wire::intervals::ms;
 
 const SHARE: f64 = 0.55;
 /// Behind a longer queue than this the share falls in proportion, by up to this factor.
-const QUEUE: Duration = ms(60);
+pub const QUEUE: Duration = ms(60);
 const MOST_CUT: f64 = 3.0;
 /// How far each account may be ahead of the time.
 const SAVINGS: Duration = ms(60);

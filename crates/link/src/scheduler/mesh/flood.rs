@@ -9,7 +9,9 @@
 //! | Teammates out of range | While there are any, it takes more samples, and more copies. |
 //! | Other traffic | A channel that has lately carried frames at the cost of one copy has no flood. |
 //!
-//! Invariant: a finding ends as soon as the channel carries frames at that cost, or they do not wait for the copies.
+//! Traffic that takes over half of the air from the start still passes for a flood, and is rightly charged so while it lasts.
+//!
+//! Invariant: while broadcasts are flooded, a finding lasts only as long as frames keep waiting for its copies ([`Shadow`]).
 
 use std::time::Duration;
 
@@ -19,6 +21,7 @@ use rille_wire::rate::{FrameCost, PACKET_HEADER_BYTES, Rate};
 
 use super::USUAL_BYTES;
 use super::sample::{Broadcast, STEPS, Sample, Taken};
+use super::shadow::Shadow;
 use crate::Links;
 
 /// A flood has at least this many copies. Beside teammates out of hearing it must have this many for each radio.
@@ -27,6 +30,12 @@ const SURE_COPIES: f64 = 0.5;
 /// A channel that has carried frames at fewer copies than this has no flood for so long.
 const PLAIN_COPIES: f64 = 1.4;
 const PLAIN_MEMORY: Duration = Duration::from_secs(60);
+/// Prompt frames rule one out only for this long, since a mesh's radios may pause between hops.
+const PROMPT_MEMORY: Duration = Duration::from_secs(3);
+/// Once no frame has waited for copies for this long, a finding halves in each such time.
+const FADING_TIME: Duration = Duration::from_secs(2);
+/// A finding exceeds what frames have crossed at without a queue by this factor at most.
+const ROOM: f64 = 1.25;
 /// It takes this many samples, and more in proportion while teammates are out of hearing, up to the second number.
 const SAMPLES: [f64; 2] = [2.0, 8.0];
 /// They count for this long. One counts by the queue in which its frames stand, in multiples of this, within these bounds.
@@ -55,6 +64,7 @@ const TOLD_MEMORY: Duration = Duration::from_secs(30);
 
 pub struct Flood {
     sample: Sample,
+    shadow: Shadow,
     /// How many samples have shown a flood, and when the last did.
     evidence: (f64, Time),
     plain_until: Time,
@@ -73,6 +83,7 @@ impl Flood {
     pub fn new(size: usize) -> Self {
         Self {
             sample: Sample::default(),
+            shadow: Shadow::default(),
             evidence: (0.0, Time::ZERO),
             plain_until: Time::ZERO,
             sums: [0.0; 3],
@@ -110,15 +121,27 @@ impl Flood {
         FrameCost { overhead: rate.bytes_time(self.overhead_bytes), rate }
     }
 
-    pub fn take_finding(&mut self, now: Time, from: NodeId, air: Duration) {
-        if now >= self.plain_until {
-            self.told[from.index()] = (air, now + TOLD_MEMORY);
+    /// Takes what a neighbour has found, or that it has found nothing.
+    pub fn take_finding(&mut self, now: Time, from: NodeId, air: Option<Duration>) {
+        let told = air.filter(|_| now >= self.plain_until).map(|air| (air, now + TOLD_MEMORY));
+        self.told[from.index()] = told.unwrap_or_default();
+    }
+
+    /// Has the finding fade over the `elapsed` time, unless frames have lately waited for copies.
+    pub fn fade(&mut self, now: Time, elapsed: Duration) {
+        if self.is_found && now > self.shadow.waited_at + FADING_TIME {
+            self.sums[2] /= elapsed.div_duration_f64(FADING_TIME).min(1.0).exp2();
         }
     }
 
     /// Forgets what was judged against another rate.
     pub fn retime(&mut self) {
         (self.plain_until, self.is_in_doubt) = (Time::ZERO, true);
+    }
+
+    /// Notes that a finding has ended. Unless it was refuted, the mesh may only have been quiet.
+    pub fn renew_doubt(&mut self, now: Time) {
+        self.is_in_doubt = now >= self.plain_until;
     }
 
     /// Whether a recent sample has shown a flood.
@@ -129,6 +152,10 @@ impl Flood {
     /// Notes a broadcast, of which one copy takes `once`.
     pub fn note(&mut self, links: &Links, frame: Broadcast, once: FrameCost) {
         let (now, radios) = (frame.at, links.heard.len() + 1);
+        if self.cost(now, radios).is_some_and(|flood| self.shadow.note(frame, [once, flood], radios)) {
+            *self =
+                Self { plain_until: now + PROMPT_MEMORY, is_in_doubt: false, ..Self::new(self.told.len()) };
+        }
         if now < self.plain_until || !self.sample.push(frame) {
             return;
         }
@@ -155,6 +182,10 @@ impl Flood {
         );
         // One copy is only known to take no more than `once`, and a pair's flood is within the error of a sample.
         let is_plain = most < one_copy * PLAIN_COPIES && queue < JAM && measured.is_none();
+        // The pacer keeps trying for more, so a cost that is too high falls.
+        if let Some(air) = self.found().filter(|_| queue < JAM / 2) {
+            self.sums[2] *= ms(1).mul_f64(most * ROOM).div_duration_f64(air * radios as u32).min(1.0);
+        }
         let is_explained = self
             .found()
             .is_some_and(|air| (air * radios as u32).div_duration_f64(ms(1)) < one_copy * PLAIN_COPIES);
@@ -206,6 +237,7 @@ impl Flood {
         for (sum, new) in self.sums.iter_mut().zip([frames, bytes, air * taken / radios as f64]) {
             *sum = *sum * (1.0 - GAIN) + new;
         }
+        self.shadow.waited_at = now;
         self.is_found |= self.evidence.0 >= (SAMPLES[0] * absent).min(SAMPLES[1]);
     }
 }

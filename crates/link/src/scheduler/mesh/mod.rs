@@ -11,6 +11,7 @@ mod budget;
 mod fanout;
 mod flood;
 mod sample;
+mod shadow;
 
 use std::time::Duration;
 
@@ -98,24 +99,31 @@ impl Mesh {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.unicast += elapsed.mul_f64(pipes.share_of_air());
         let radios = links.heard.len() + 1;
+        if !self.is_fanning && radios > 1 {
+            self.flood.fade(now, elapsed);
+        }
         let flood = self.flood.cost(now, radios);
         // In an outage the costs stay, since the neighbours will be back.
         if links.heard.is_empty() && flood.is_some() {
             return;
         }
-        self.flood_cost = flood;
+        if std::mem::replace(&mut self.flood_cost, flood).is_some() && flood.is_none() {
+            tracing::debug!("broadcasts are no longer taken to be repeated");
+            self.first_share = FIRST_SHARE;
+            self.flood.renew_doubt(now);
+        }
         medium.first_share = self.first_share(medium, radios, elapsed);
         medium.pacer.earns_by_reports = flood.is_none() && medium.first_share.is_none();
         let Some(flood) = flood else {
             (self.is_fanning, self.cost) = (false, None);
-            return pipes.follow_mesh(None, NodeSet::EMPTY);
+            return pipes.follow_mesh(None, radios, NodeSet::EMPTY);
         };
         if self.cost.is_none() {
             // Listeners see only a part of the copies that wait.
             medium.pacer.pauses.drain(now, medium.queue(now) * 2);
         }
         pipes.measured().for_each(|(node, spacing, trip)| self.fanout.note_pipe(now, node, spacing, trip));
-        pipes.follow_mesh(Some(flood), self.fanout.sought(now, links.neighbours));
+        pipes.follow_mesh(Some(flood), radios, self.fanout.sought(now, links.neighbours));
         self.choose(now, links, flood);
     }
 
@@ -198,9 +206,9 @@ impl Mesh {
         }
     }
 
-    /// From when a frame may leave that is not for bulk or for a stream's new record.
-    pub fn open_at(&self) -> Time {
-        self.budget.open_at()
+    /// From when a frame may leave that is not for bulk or for a stream's new record. A last call waits only in a jam.
+    pub fn open_at(&self, reason: Reason, queue: Duration) -> Time {
+        if reason == Reason::LastCall && queue < budget::QUEUE { Time::ZERO } else { self.budget.open_at() }
     }
 
     /// Notes a frame of this node's. A full one takes at `least` so long.
@@ -233,10 +241,12 @@ impl Mesh {
         wait: Option<Duration>,
     ) {
         let Heard { from, arrived, bytes, .. } = *heard;
-        for item in heard.items.iter().filter(|_| wait.is_some()) {
-            if let Item::Schedule(Schedule::Flood(overhead)) = *item {
-                self.flood.take_finding(arrived, from, overhead.time());
-            }
+        if wait.is_some() && heard.preamble.count.is_multiple_of(TOLD_EVERY) {
+            let told = heard.items.iter().find_map(|item| match item {
+                Item::Schedule(Schedule::Flood(air)) => Some(air.time()),
+                _ => None,
+            });
+            self.flood.take_finding(arrived, from, told);
         }
         // A team that has been running has got past its doubt, and tells of any flood.
         let is_senior = || links.session(from).stamp - Time::ZERO > arrived - links.born + SENIOR_TIME;

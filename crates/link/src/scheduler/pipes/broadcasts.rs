@@ -41,8 +41,9 @@ pub struct Broadcasts {
     plain: f64,
     updated: Time,
     frame_bytes: usize,
-    /// What a broadcast takes on a mesh.
+    /// What a broadcast takes on a mesh, and among how many radios.
     pub flood: Option<FrameCost>,
+    pub radios: u32,
 }
 
 impl Broadcasts {
@@ -59,6 +60,16 @@ impl Broadcasts {
     /// What it takes of the channel.
     pub fn cost(&self) -> Duration {
         self.least().max(self.flood.map_or(Duration::ZERO, |flood| flood.airtime(self.frame_bytes)))
+    }
+
+    /// What a frame of `bytes` takes of a mesh for each radio, or else zero. A tree of pipes has as many hops.
+    pub fn flood_a_radio(&self, bytes: usize) -> Duration {
+        self.flood.map_or(Duration::ZERO, |flood| flood.airtime(bytes) / self.radios)
+    }
+
+    /// What one hop of a full frame has to beat.
+    pub fn hop(&self) -> Duration {
+        self.least().max(self.flood_a_radio(self.frame_bytes))
     }
 
     /// Whether frames with little bulk take so much of the air that records would not catch up after a link has fallen.

@@ -177,9 +177,9 @@ impl Pipes {
         open.filter_map(|(node, pipe)| Some((node, pipe.spacing()?, pipe.trip())))
     }
 
-    /// Takes what a broadcast takes on a mesh, and the neighbours to which a pipe is `sought` even without bulk.
-    pub(super) fn follow_mesh(&mut self, flood: Option<FrameCost>, sought: NodeSet) {
-        (self.broadcasts.flood, self.sought) = (flood, sought);
+    /// Takes what a broadcast takes on a mesh of so many `radios`, and the neighbours to which a pipe is `sought` even without bulk.
+    pub(super) fn follow_mesh(&mut self, flood: Option<FrameCost>, radios: usize, sought: NodeSet) {
+        (self.broadcasts.flood, self.broadcasts.radios, self.sought) = (flood, radios as u32, sought);
     }
 
     /// When to poll again.
@@ -245,14 +245,14 @@ impl Pipes {
                 tracing::trace!(from = from.0, ?gap, ?broadcast, "scout");
                 let answer = self.feeds.answer_scout(from, self.broadcasts.heard);
                 let plain = medium.intervals.base_rate.packet_time(bytes).min(broadcast.mul_f64(FAST_SHARE));
-                let flood = self.broadcasts.flood.map_or(Duration::ZERO, |flood| flood.airtime(bytes));
+                let flood = self.broadcasts.flood_a_radio(bytes);
                 let is_quick = gap < plain.max(flood.mul_f64(FAST_SHARE));
                 (is_quick && self.feeds.admit(arrived, medium.queue(arrived))).then_some(answer)
             }
             DirectKind::Question(question) => {
                 let answer = self.feeds.answer(arrived, from, question);
                 // A link that is fast one way needs no scout for the other.
-                let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.cost().mul_f64(FAST_SHARE);
+                let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.hop().mul_f64(FAST_SHARE);
                 if self.is_allowed
                     && question.cost.is_some()
                     && answer.spacing.is_some_and(is_fast)
@@ -317,7 +317,7 @@ impl Pipes {
             let is_real = spacing + Duration::from_secs_f64(medium.delay.jitter()) < frame
                 || pipe.trip() < frame + medium.flight_time() * 2
                 || pipe.proved.is_some_and(|time| time < frame);
-            pipe.is_open = is_real && spacing < self.broadcasts.cost().mul_f64(FAST_SHARE);
+            pipe.is_open = is_real && spacing < self.broadcasts.hop().mul_f64(FAST_SHARE);
             if pipe.is_open {
                 self.search.refund(self.broadcasts.least().saturating_sub(spacing) * pipe.sent);
                 self.review_at = now;

@@ -102,7 +102,7 @@ impl Pipes {
                     let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
                     let seems_fast = pipe
                         .spacing()
-                        .is_some_and(|spacing| spacing < self.broadcasts.cost().mul_f64(FAST_SHARE));
+                        .is_some_and(|spacing| spacing < self.broadcasts.hop().mul_f64(FAST_SHARE));
                     let frames = match () {
                         () if pipe.is_open => PROBE_FRAMES.min(window - flying),
                         () if seems_fast && flying + proof <= self.most_window(medium) => proof,

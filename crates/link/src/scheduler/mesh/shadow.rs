@@ -1,0 +1,52 @@
+//! Checks a finding by the frames that are sent in a broadcast's *shadow*: after its first copy has ended, and while the others should
+//! take the channel. On a mesh such frames wait. Where other traffic was taken for copies, they cease to as soon as that ends.
+
+use std::time::Duration;
+
+use rille_types::Time;
+use rille_wire::rate::FrameCost;
+
+use super::sample::Broadcast;
+
+/// Only this share of a flood's time counts, since that is not exact.
+const SURE_SHARE: f64 = 0.75;
+/// A frame is prompt if it waits for less than this share of one radio's copies, or than a host may hold it up.
+const PROMPT_SHARE: f64 = 0.25;
+const HOST_DELAY: Duration = Duration::from_micros(400);
+/// Prompt frames refute a finding once they lead by the first number. One that has waited takes the second off that lead.
+const LEAD: u32 = 12;
+const SETBACK: u32 = 3;
+
+#[derive(Default)]
+pub struct Shadow {
+    /// When the first copies of all frames so far have ended, and when the last flood has.
+    from: Time,
+    until: Time,
+    prompt_wait: Duration,
+    lead: u32,
+    /// When a frame last waited in it.
+    pub waited_at: Time,
+}
+
+impl Shadow {
+    /// Notes a frame, if one copy takes `once` and all of so many `radios` take `flood`. Returns whether that is refuted.
+    pub fn note(&mut self, frame: Broadcast, [once, flood]: [FrameCost; 2], radios: usize) -> bool {
+        let sent = frame.at - frame.times.unwrap_or_default().0;
+        if let Some((_, wait)) = frame.times.filter(|_| (self.from..self.until).contains(&sent)) {
+            if wait < self.prompt_wait {
+                self.lead += 1;
+            } else {
+                (self.lead, self.waited_at) = (self.lead.saturating_sub(SETBACK), frame.at);
+            }
+        }
+        self.from = self.from.max(sent) + once.airtime(frame.bytes);
+        // However wrong one copy's cost is, a frame that has arrived is no longer on the air.
+        self.from = self.from.min(frame.at + once.airtime(frame.bytes));
+        let air = flood.airtime(frame.bytes);
+        if sent + air.mul_f64(SURE_SHARE) > self.until {
+            self.until = sent + air.mul_f64(SURE_SHARE);
+            self.prompt_wait = air.mul_f64(PROMPT_SHARE / radios as f64).max(HOST_DELAY);
+        }
+        self.lead >= LEAD
+    }
+}
