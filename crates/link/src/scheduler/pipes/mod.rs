@@ -97,6 +97,8 @@ pub struct Pipes {
     needs_slot_until: Time,
     /// How many frames may be unanswered, as far as the queue goes.
     window: f64,
+    /// The [place](Pipe::place) of the last burst.
+    place: Time,
     /// When any frame last arrived.
     heard_at: Time,
     /// The frames without bulk that leave at once, and the size to which each is padded.
@@ -135,6 +137,7 @@ impl Pipes {
             trickle_at: now,
             needs_slot_until: Time::ZERO,
             window: 2.0,
+            place: Time::ZERO,
             heard_at: now,
             due: VecDeque::new(),
             poll_at: Time::NEVER,
@@ -177,9 +180,9 @@ impl Pipes {
         open.filter_map(|(node, pipe)| Some((node, pipe.spacing()?, pipe.trip())))
     }
 
-    /// Takes what a broadcast takes on a mesh, and the neighbours to which a pipe is `sought` even without bulk.
-    pub(super) fn follow_mesh(&mut self, flood: Option<FrameCost>, sought: NodeSet) {
-        (self.broadcasts.flood, self.sought) = (flood, sought);
+    /// Takes what a broadcast takes on a mesh of so many `radios`, and the neighbours to which a pipe is `sought` even without bulk.
+    pub(super) fn follow_mesh(&mut self, flood: Option<FrameCost>, radios: usize, sought: NodeSet) {
+        (self.broadcasts.flood, self.broadcasts.radios, self.sought) = (flood, radios as u32, sought);
     }
 
     /// When to poll again.
@@ -221,6 +224,10 @@ impl Pipes {
     /// Each has an equal part of those, or what the others leave.
     fn window(&self, medium: &Medium) -> u32 {
         let most = self.most_window(medium);
+        // Between guarded slots only a body's winner sends, and it [asks first](Self::burst_frames) whether a link is still there.
+        if medium.is_guarded {
+            return (self.window as u32).max(2).min(most);
+        }
         let windows = if self.is_wary { WARY_WINDOWS } else { medium.tuning.pipe_windows };
         let all = f64::from(most) * windows;
         let left = if self.is_wary { 0.0 } else { all - self.others_flying };
@@ -245,7 +252,7 @@ impl Pipes {
                 tracing::trace!(from = from.0, ?gap, ?broadcast, "scout");
                 let answer = self.feeds.answer_scout(from, self.broadcasts.heard);
                 let plain = medium.intervals.base_rate.packet_time(bytes).min(broadcast.mul_f64(FAST_SHARE));
-                let flood = self.broadcasts.flood.map_or(Duration::ZERO, |flood| flood.airtime(bytes));
+                let flood = self.broadcasts.flood_a_radio(bytes);
                 let is_quick = gap < plain.max(flood.mul_f64(FAST_SHARE));
                 // The sender's pipes to others have to beat what a broadcast takes to its slowest listener.
                 let is_news = self.broadcasts.heard > hearsay.time().mul_f64(SAME_LINK);
@@ -254,7 +261,7 @@ impl Pipes {
             DirectKind::Question(question) => {
                 let answer = self.feeds.answer(arrived, from, question);
                 // A link that is fast one way needs no scout for the other.
-                let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.cost().mul_f64(FAST_SHARE);
+                let is_fast = |spacing: Cost| spacing.time() < self.broadcasts.hop().mul_f64(FAST_SHARE);
                 if self.is_allowed
                     && question.cost.is_some()
                     && answer.spacing.is_some_and(is_fast)
@@ -319,7 +326,7 @@ impl Pipes {
             let is_real = spacing + Duration::from_secs_f64(medium.delay.jitter()) < frame
                 || pipe.trip() < frame + medium.flight_time() * 2
                 || pipe.proved.is_some_and(|time| time < frame);
-            pipe.is_open = is_real && spacing < self.broadcasts.cost().mul_f64(FAST_SHARE);
+            pipe.is_open = is_real && spacing < self.broadcasts.hop().mul_f64(FAST_SHARE);
             if pipe.is_open {
                 self.search.refund(self.broadcasts.least().saturating_sub(spacing) * pipe.sent);
                 self.review_at = now;
