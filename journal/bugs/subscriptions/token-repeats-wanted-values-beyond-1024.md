@@ -1,13 +1,12 @@
-# A token repeated wanted values beyond the first 1,024
+# A token repeats wanted values beyond the first 1,024 (open)
 
 **Found by** a model tester.
 
 **How it showed.** 3,000 wanted values came ahead of a backlog. A subscriber read them, and resumed from its token. It got 1,976 again.
 
-**Cause.** `EarlyMarks::give` in `crates/core/src/subscription/early.rs` drops marks beyond `MOST_KEYS`. It could skip the value instead, and give it in its turn.
+**Cause,** from reading. `EarlyMarks::give` in `crates/core/src/subscription/early.rs` drops marks beyond `MOST_KEYS`.
 
-**Fix.** It does that.
+**Tried, and undone.** c70aaded gave such a value only in its turn. A model tester showed that a replay then lacks those keys, with no gap, for as long as their writer is away. That is worse than a repeat, and `replay-lacks-keys-beyond-1024-wanted` guards against it.
+The older value cannot stand in, since reads have shown the newer.
 
-**Cost.** Until the backlog has come, a replay lacks those keys. Reads and wants have them.
-
-**Test.** `token-repeats-wanted-values-beyond-1024`, which also demands each value.
+**Test.** `tests/bugs/open/token-repeats-wanted-values-beyond-1024.py`.

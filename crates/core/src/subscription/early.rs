@@ -2,7 +2,7 @@
 //!
 //! A token's offsets cannot say that. So the event's place is a mark of the value's key, as for a time-sensitive one.
 //!
-//! Invariant: such a mark is dropped only by an event whose offset lies behind the value. A value for which no mark is left comes only in its turn.
+//! Invariant: such a mark is dropped only by an event whose offset lies behind the value, unless there are too many.
 
 use std::collections::BTreeMap;
 
@@ -38,18 +38,16 @@ impl EarlyMarks {
         self.versions.get(&(kind, origin)).and_then(|marks| marks.get(&mark_of_key(key))) == Some(&version)
     }
 
-    /// Whether a mark is left for an early value of a key.
-    pub fn has_room(&self, (kind, origin, key): (TypeId, NodeId, &str)) -> bool {
-        let has_room =
-            |marks: &BTreeMap<_, _>| marks.len() < MOST_KEYS || marks.contains_key(&mark_of_key(key));
-        self.versions.get(&(kind, origin)).is_none_or(has_room)
-    }
-
-    /// The place of the event that gives an early value.
-    pub fn give(&mut self, (kind, origin, key): (TypeId, NodeId, &str), version: Version) -> RecordId {
+    /// The place of the event that gives an early value, and the mark that it crowds out.
+    pub fn give(
+        &mut self,
+        (kind, origin, key): (TypeId, NodeId, &str),
+        version: Version,
+    ) -> (RecordId, Vec<BootId>) {
         let (marks, boot) = (self.versions.entry((kind, origin)).or_default(), mark_of_key(key));
+        let crowded_out = (marks.len() >= MOST_KEYS).then(|| marks.pop_first()).flatten();
         marks.insert(boot, version);
-        RecordId { kind, origin, boot, seq: 0 }
+        (RecordId { kind, origin, boot, seq: 0 }, crowded_out.map(|(boot, _)| boot).into_iter().collect())
     }
 
     /// Notes that a run has been read past a version of a key.

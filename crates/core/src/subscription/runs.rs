@@ -418,10 +418,10 @@ impl RunCursor {
         early: Current,
     ) -> Option<Event> {
         let is_due = floors.admit(kind, origin, key, early.version) && !self.early.has(name, early.version);
-        let content = (is_due && self.early.has_room(name)).then(|| store.fetch(early))??;
-        let place = self.early.give(name, early.version);
+        let content = is_due.then(|| store.fetch(early))??;
+        let (place, replaces) = self.early.give(name, early.version);
         let record = deferred.record(store[early.run].id_at(early.end), content);
-        Some(Event::new(place, Vec::new(), Some(record)))
+        Some(Event::new(place, replaces, Some(record)))
     }
 
     /// The run to read in the turn of `no`: that one, or an earlier branch that has more. `None` if one must be waited for.

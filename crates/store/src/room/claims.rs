@@ -48,7 +48,8 @@ fn room_of_entry(key: &[u8], value: &[u8]) -> u64 {
 impl Store {
     /// What to tell teammates, who were last told `said`. A disk's figure has a margin, so that it seldom changes.
     pub fn capacity(&self, said: Capacity) -> Capacity {
-        let bytes = self.disk_for_names();
+        // It counts while this node is away, so it leaves out the records, which stop nobody else.
+        let bytes = self.disk_for_names(0);
         let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
         let fresh = || Some(bytes / 64 * 63).filter(|_| bytes < SMALL_DISK);
         let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
@@ -57,10 +58,7 @@ impl Store {
 
     /// Their checkpoints must be rewritten without the part of the reserve that is only for commits. Between rewrites they take half
     /// as much, beside the whole reserve and the tail's room, or no segment is sealed. A few names fit in any case.
-    ///
-    /// Records that must stay count once room is short. Adding them up takes long.
-    fn disk_for_names(&self) -> u64 {
-        let lasting = if self.log.is_disk_the_limit() && self.is_tight(0) { self.lasting_bytes() } else { 0 };
+    fn disk_for_names(&self, lasting: u64) -> u64 {
         let (disk, kept) = (self.log.share_of_disk().saturating_sub(lasting), self.log.kept_reserve());
         disk.saturating_sub(kept).min(disk.saturating_sub(3 * kept).saturating_mul(2).max(kept)).max(disk / 8)
     }
@@ -135,8 +133,10 @@ impl Store {
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
         let table = self.room.of_tasks;
+        // Adding these up takes long.
+        let lasting = if self.log.is_disk_the_limit() && self.is_tight(0) { self.lasting_bytes() } else { 0 };
         let fill_disk =
-            table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_for_names()) });
+            table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_for_names(lasting)) });
         if self.log.is_disk_the_limit() && fill_disk {
             return true;
         }
