@@ -213,6 +213,12 @@ impl Pacer {
         self.starts_at = time;
     }
 
+    /// Lowers the load at once, so that the known bids get no more than `most` of the air together. The queue would take seconds to.
+    /// The load is the whole team's: a part that took `most` for its load would yield more each time.
+    pub fn limit_air(&mut self, most: f64) {
+        self.load = self.load.min((most / self.known).log2()).max(LEAST_LOAD);
+    }
+
     /// Notes that frames are from now on charged this `factor` times as much. The load has made up for some of that.
     pub fn recharge(&mut self, factor: f64) {
         self.load = (self.load + factor.log2().max(0.0)).min(self.load.max(-1.0)).min(0.0);

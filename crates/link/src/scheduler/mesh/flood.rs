@@ -57,6 +57,8 @@ const GAIN: f64 = 0.08;
 /// Samples show only the sum of frames' overhead and bytes. The first is taken to be the air of as many bytes as cross in this time, within these bounds.
 const USUAL_OVERHEAD: Duration = Duration::from_micros(300);
 const OVERHEAD_BYTES: [usize; 2] = [100, 450];
+/// It rises by this much with each sample at most.
+const OVERHEAD_RISE: usize = 15;
 /// A node that a neighbour hears is hidden if it has not been heard here for this long.
 const HIDDEN_TIME: Duration = Duration::from_secs(5);
 /// What a neighbour has told counts for this long.
@@ -65,6 +67,8 @@ const TOLD_MEMORY: Duration = Duration::from_secs(30);
 pub struct Flood {
     sample: Sample,
     shadow: Shadow,
+    /// What one copy took when the finding was made.
+    once: Option<FrameCost>,
     /// How many samples have shown a flood, and when the last did.
     evidence: (f64, Time),
     plain_until: Time,
@@ -84,6 +88,7 @@ impl Flood {
         Self {
             sample: Sample::default(),
             shadow: Shadow::default(),
+            once: None,
             evidence: (0.0, Time::ZERO),
             plain_until: Time::ZERO,
             sums: [0.0; 3],
@@ -136,7 +141,7 @@ impl Flood {
 
     /// Forgets what was judged against another rate.
     pub fn retime(&mut self) {
-        (self.plain_until, self.is_in_doubt) = (Time::ZERO, true);
+        (self.plain_until, self.is_in_doubt, self.once) = (Time::ZERO, true, None);
     }
 
     /// Notes that a finding has ended. Unless it was refuted, the mesh may only have been quiet.
@@ -149,9 +154,12 @@ impl Flood {
         self.evidence.0 > WEIGHTS[0] / f64::from(STEPS) / 2.0
     }
 
-    /// Notes a broadcast, of which one copy takes `once`.
-    pub fn note(&mut self, links: &Links, frame: Broadcast, once: FrameCost) {
+    /// Notes a broadcast, of which one copy takes `once`. `is_slowed`: whether the channel has proved slower than it is taken to be.
+    pub fn note(&mut self, links: &Links, frame: Broadcast, once: FrameCost, is_slowed: bool) {
         let (now, radios) = (frame.at, links.heard.len() + 1);
+        // The large frames by which one copy is timed become few, and may all have crossed several hops.
+        self.once = if self.is_found && !is_slowed { self.once } else { None };
+        let once = *self.once.get_or_insert(once);
         if self.cost(now, radios).is_some_and(|flood| self.shadow.note(frame, [once, flood], radios)) {
             *self =
                 Self { plain_until: now + PROMPT_MEMORY, is_in_doubt: false, ..Self::new(self.told.len()) };
@@ -163,7 +171,9 @@ impl Flood {
         let has_jitter = self.sample.has_jitter();
         let believed = links.intervals.base_rate.times(JITTERY_RATE);
         let once = FrameCost { rate: if has_jitter { once.rate.min(believed) } else { once.rate }, ..once };
-        self.overhead_bytes = once.rate.bytes_in(USUAL_OVERHEAD).clamp(OVERHEAD_BYTES[0], OVERHEAD_BYTES[1]);
+        // The rate of single frames swings while it is new, and with the hops of those that are timed.
+        let overhead_bytes = once.rate.bytes_in(USUAL_OVERHEAD).clamp(OVERHEAD_BYTES[0], OVERHEAD_BYTES[1]);
+        self.overhead_bytes = overhead_bytes.min(self.overhead_bytes + OVERHEAD_RISE);
         let (sample, unit) = (&self.sample, self.cost_of(ms(1)));
         let (Taken { most, measured, is_bunched }, queue) = (sample.taken(unit), sample.queue());
         let air = sample.air(unit);

@@ -38,8 +38,8 @@ const USUAL_BYTES: usize = 150;
 const CHANGE: f64 = 1.2;
 /// While a flood is neither found nor ruled out, all bulk begins with this share of the air that floods would leave it.
 const FIRST_SHARE: f64 = 0.3;
-/// That doubles in the first time, and in the second while samples show a flood.
-const DOUBLING_TIMES: [Duration; 2] = [ms(500), ms(2000)];
+/// That doubles in these times: while no record can be late, as a rule, and while samples show a flood.
+const DOUBLING_TIMES: [Duration; 3] = [ms(100), ms(500), ms(2000)];
 /// A boot that is this much older than this one has had the time for that.
 const SENIOR_TIME: Duration = ms(3000);
 /// Bulk fills a frame only up to this many times that share, and on a mesh until its copies take this long. It may always have this many bytes.
@@ -133,10 +133,13 @@ impl Mesh {
         if !self.flood.is_in_doubt || radios <= 2 {
             return None;
         }
-        let is_held = self.flood.is_suspected();
+        let time = match () {
+            () if !medium.has_writers => DOUBLING_TIMES[0],
+            () if !self.flood.is_suspected() => DOUBLING_TIMES[1],
+            () => DOUBLING_TIMES[2],
+        };
         if medium.is_busy {
-            self.first_share *=
-                elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_held)]).min(1.0).exp2();
+            self.first_share *= elapsed.div_duration_f64(time).min(1.0).exp2();
         }
         Some(self.first_share / radios as f64).filter(|share| *share < 1.0)
     }
@@ -273,7 +276,12 @@ impl Mesh {
                 overhead: medium.overhead().max(LEAST_OVERHEAD),
                 rate: rate.times(medium.capacity()),
             };
-            self.flood.note(links, Broadcast { unicast: std::mem::take(&mut self.unicast), ..frame }, once);
+            self.flood.note(
+                links,
+                Broadcast { unicast: std::mem::take(&mut self.unicast), ..frame },
+                once,
+                medium.capacity() < 1.0,
+            );
         }
     }
 }

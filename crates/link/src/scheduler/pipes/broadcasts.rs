@@ -1,6 +1,7 @@
 //! What a broadcast really costs, which is what a pipe has to beat.
 //!
-//! The rate of single frames gives the least that it can be. That counts unless a [mesh](crate::scheduler::mesh) is known to repeat each.
+//! The rate of single frames gives the least that it can be. A [mesh](crate::scheduler::mesh) that is known to repeat each gives the rest.
+//! Where its copies collide none becomes known, and what they cost shows only in how few frames cross while they fill the channel.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use rille_types::Time;
 use rille_wire::intervals::{Intervals, ms};
 use rille_wire::rate::{FrameCost, PACKET_HEADER_BYTES};
 
+use crate::Links;
 use crate::scheduler::{Heard, Medium};
 
 /// Where the rate is not declared, the quickest in a batch of so many frames gives it. They are of about the largest size that has been seen,
@@ -21,9 +23,19 @@ const BATCHES: usize = 15;
 const HOST_DELAY: Duration = Duration::from_micros(300);
 /// What a listener has told counts for this long.
 const RATE_MEMORY: Duration = ms(20_000);
+/// A sample lasts this long. The channel is full if it has this share of its target queue for half of that time.
+const SAMPLE_TIME: Duration = ms(1000);
+const FULL_QUEUE: f64 = 0.5;
+/// A sample counts for this share of itself, since small frames and pauses take part of its time. It shows a flood only from this multiple of the least.
+const SAMPLE_SHARE: f64 = 0.85;
+const LEAST_FLOOD: u32 = 2;
+/// It does not count if pipes have taken this share of it, since their air is only roughly known.
+const MOST_PIPED: f64 = 0.5;
 /// The channel is strained if frames with little bulk take this share of it, over about this long.
 const STRAINED_SHARE: f64 = 0.5;
 const PLAIN_MEMORY: Duration = ms(1500);
+/// No mesh sends a broadcast more often than this for each radio.
+const MOST_COPIES: u32 = 4;
 
 #[derive(Default)]
 pub struct Broadcasts {
@@ -44,6 +56,17 @@ pub struct Broadcasts {
     /// What a broadcast takes on a mesh, and among how many radios.
     pub flood: Option<FrameCost>,
     pub radios: u32,
+    sample: Option<FullSpell>,
+    /// What the last few samples gave.
+    costs: [Option<Duration>; 3],
+}
+
+struct FullSpell {
+    began: Time,
+    bytes: usize,
+    /// For how long the channel has been full, and what pipes have taken of it.
+    full: Duration,
+    piped: Duration,
 }
 
 impl Broadcasts {
@@ -59,7 +82,9 @@ impl Broadcasts {
 
     /// What it takes of the channel.
     pub fn cost(&self) -> Duration {
-        self.least().max(self.flood.map_or(Duration::ZERO, |flood| flood.airtime(self.frame_bytes)))
+        let (least, measured) = (self.least(), self.costs.into_iter().flatten().min());
+        let flood = self.flood.map(|flood| flood.airtime(self.frame_bytes));
+        flood.or(measured.filter(|cost| *cost > least * LEAST_FLOOD)).unwrap_or(least).max(least)
     }
 
     /// What a frame of `bytes` takes of a mesh for each radio, or else zero. A tree of pipes has as many hops.
@@ -85,6 +110,7 @@ impl Broadcasts {
             let air = medium.overhead() + self.least().mul_f64(share);
             self.plain += air.div_duration_f64(PLAIN_MEMORY) / (1.0 - loss.min(0.5));
         }
+        self.sample.iter_mut().for_each(|sample| sample.bytes += bytes);
     }
 
     /// Times a broadcast, which took `wait` longer than its sender's quickest.
@@ -123,8 +149,8 @@ impl Broadcasts {
         }
     }
 
-    /// Follows the time.
-    pub fn advance(&mut self, now: Time, medium: &Medium) {
+    /// Follows the time. `piped`: the share of the air that pipes take. Returns whether a sample has just shown a flood.
+    pub fn advance(&mut self, now: Time, medium: &Medium, links: &Links, piped: f64) -> bool {
         let Intervals { top_rate, base_rate, frame_bytes, .. } = medium.intervals;
         if top_rate == base_rate {
             (self.heard, self.told.0, self.hearsay) =
@@ -133,6 +159,37 @@ impl Broadcasts {
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         self.plain *= (-elapsed.div_duration_f64(PLAIN_MEMORY)).exp();
         self.frame_bytes = frame_bytes;
+        if self.flood.is_some() {
+            self.costs = Default::default();
+        }
+        // Frames out of hearing would pass for a flood's copies.
+        if !medium.is_busy || medium.has_hidden || self.flood.is_some() {
+            self.sample = None;
+            return false;
+        }
+        let is_full = medium.delay.queue(now) > medium.queue_target() * FULL_QUEUE;
+        let least = self.least();
+        let Some(sample) = &mut self.sample else {
+            let (full, piped) = Default::default();
+            self.sample = is_full.then_some(FullSpell { began: now, bytes: 0, full, piped });
+            return false;
+        };
+        let time = now - sample.began;
+        sample.full += if is_full { elapsed } else { Duration::ZERO };
+        sample.piped += elapsed.mul_f64(piped);
+        let mut is_flooded = false;
+        if time >= SAMPLE_TIME {
+            if sample.full * 2 > time && sample.piped < time.mul_f64(MOST_PIPED) {
+                let time = time - sample.piped;
+                let cost =
+                    time.mul_f64(SAMPLE_SHARE * frame_bytes as f64 / sample.bytes.max(frame_bytes) as f64);
+                self.costs.rotate_right(1);
+                self.costs[0] = Some(cost.min(least * MOST_COPIES * (links.neighbours.len() as u32 + 1)));
+                is_flooded = self.cost() > least;
+            }
+            self.sample = None;
+        }
+        is_flooded
     }
 }
 

@@ -124,10 +124,13 @@ impl Pipes {
         self.air *=
             (-(now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(AIR_MEMORY)).exp();
         self.mean_flying += (f64::from(self.flying()) - self.mean_flying) * FLYING_GAIN;
-        self.broadcasts.advance(now, medium);
+        let is_flooded = self.broadcasts.advance(now, medium, links, self.share_of_air());
         // The pacer goes by the gauge, which runs high.
         let charged = medium.charge(links.rate(links.neighbours), medium.intervals.frame_bytes);
         let copies = self.broadcasts.cost().div_duration_f64(charged).max(1.0);
+        if is_flooded {
+            medium.pacer.limit_air(copies.recip());
+        }
         let is_fed = self.feeds.advance(now);
         let has_pipe = self.all().any(|(_, pipe)| pipe.survey_at > Time::ZERO && !pipe.is_outdone)
             || self.feeds.granted_at().is_some_and(|at| now < at + BUSY_TIME);
