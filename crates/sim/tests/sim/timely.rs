@@ -107,3 +107,17 @@ fn the_queue_of_a_link_whose_rate_has_fallen_drains_at_once() {
     assert_late_at_most_once_in(10_000, 900, &reports);
     assert!(reports.iter().all(|report| report.urgent.delay_ms.p95 < Some(150.0)), "{reports:?}");
 }
+
+/// Charged as one frame each, floods made 1 to 2% late.
+#[test]
+fn poses_are_in_time_where_their_floods_nearly_fill_a_mesh() {
+    assert_late_at_most_once_in(1000, 4500, &play_seeds("poses-fill-slow-mesh"));
+}
+
+/// Charged as one frame each, floods left 0.75 Mbit/s, and made over 1% late.
+#[test]
+fn a_mesh_that_floods_leaves_its_air_to_pipes() {
+    let reports = play_seeds("flooded-mesh");
+    assert_late_at_most_once_in(2000, 7000, &reports);
+    reports.iter().for_each(|report| assert!(report.goodput_bps > 5e6, "{report}"));
+}

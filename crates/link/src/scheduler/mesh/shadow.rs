@@ -50,3 +50,31 @@ impl Shadow {
         self.lead >= LEAD
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rille_wire::intervals::ms;
+    use rille_wire::rate::Rate;
+
+    use super::*;
+
+    /// After how many frames a flood of 20 ms is refuted, if they are sent so far apart and have these waits by turns.
+    fn refuted_after(gap: u64, waits: &[u64]) -> Option<usize> {
+        let (once, mut shadow) = (FrameCost { overhead: ms(4), rate: Rate::MOST }, Shadow::default());
+        (1..200).zip(waits.iter().cycle()).position(|(count, wait)| {
+            let (at, times) = (Time::ZERO + ms(count * gap + 4 + wait), Some((ms(4 + wait), ms(*wait))));
+            shadow.note(
+                Broadcast { at, bytes: 0, loss: 0.0, times, unicast: Duration::ZERO },
+                [once, once.times(5.0)],
+                5,
+            )
+        })
+    }
+
+    #[test]
+    fn a_flood_is_refuted_only_if_nearly_all_frames_in_its_shadow_are_prompt() {
+        assert_eq!(refuted_after(10, &[0]), Some(LEAD as usize));
+        assert_eq!(refuted_after(10, &[0, 0, 5]), None);
+        assert_eq!(refuted_after(18, &[0]), None);
+    }
+}
