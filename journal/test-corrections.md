@@ -1049,3 +1049,8 @@ It now has a second write refused, and counts as before.
 
 `child-keeps-dead-callers-command-waiting --c` failed once on dc77836d. The caller was killed with bytes unread, so the script's proxy got a reset, and its thread ended without closing the node's side.
 The node had nothing to notice. The proxy now passes a reset on like an end. The limits, the timing and the verdict are the same.
+
+## A large record among losses
+
+`bulk_makes_way_for_a_large_record` demanded no late delivery on three seeds with 10% loss, and had one once bulk began more slowly. A like scenario has 5 late in 240 seeds without that change, and 6 with it.
+So any change in the order of events failed it about once in 15. That case now plays 30 seeds and allows two. With one seed in five late, the old form passed half of the time, and the new one passes once in 20.
