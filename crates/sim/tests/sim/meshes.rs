@@ -77,3 +77,16 @@ fn a_flood_is_found_where_all_radios_hear_each_other() {
     let pairs = "ab ac ad ae af bc bd be bf cd ce cf de df ef";
     assert_beats_unicast("abcdef", "500ms", &format!("{radio}\n{}", links(pairs, 18_000_000)));
 }
+
+/// Unicast copies over the fallen links take more air than a flood.
+#[test]
+fn frames_are_flooded_again_once_fast_links_have_fallen() {
+    let fast = links("ab bc cd de", 24_000_000);
+    let fallen = r#"{ at = "12s", lines = [["a", "b", "c", "d", "e"]], rates = [] }"#;
+    let body = format!("radio.loss = 0.03\n{}, {fallen}]", fast.trim_end_matches(']'));
+    for seed in 1..=2 {
+        let (report, late) = play_mesh(seed, "abcde", "500ms", &body);
+        let after: u64 = late.range(seconds(16)..).map(|(_, count)| count).sum();
+        assert!(after * 200 < report.urgent.count, "{late:?}\n{report}");
+    }
+}

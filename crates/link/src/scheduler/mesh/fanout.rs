@@ -46,6 +46,11 @@ impl Fanout {
         *way = Some(UnicastWay { spacing, trip, seen_at: now });
     }
 
+    /// Forgets all ways, since links may have fallen.
+    pub fn forget(&mut self) {
+        self.ways.fill(None);
+    }
+
     fn known(&self, since: Time, nodes: NodeSet) -> impl Iterator<Item = (NodeId, UnicastWay)> + Clone {
         let ways = nodes.iter().filter_map(|node| Some((node, self.ways[node.index()]?)));
         ways.filter(move |(_, way)| way.seen_at >= since)

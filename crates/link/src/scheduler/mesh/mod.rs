@@ -46,6 +46,9 @@ const SENIOR_TIME: Duration = ms(3000);
 const FIRST_FRAMES: f64 = 3.0;
 const LONGEST_FRAME: Duration = ms(20);
 const LEAST_BYTES: usize = 400;
+/// Links have fallen if copies make the first queue just after a pipe has been lost, or else the second. Pipes' figures are then stale for this long.
+const FALLEN_QUEUES: [Duration; 2] = [ms(80), ms(200)];
+const DOUBTED_TIME: Duration = ms(600);
 /// A finding is told in one frame of so many.
 const TOLD_EVERY: u8 = 4;
 /// Only floods reach strangers. They get this share of the air while nodes meet, and this while any teammate is away.
@@ -66,6 +69,10 @@ pub struct Mesh {
     loss: f64,
     /// What [`FIRST_SHARE`] has grown to.
     first_share: f64,
+    /// Since when frames are fanned out, when the queue was last short, and until when no pipe's figures are believed.
+    fanning_since: Time,
+    clear_at: Time,
+    doubted_until: Time,
     reviewed_at: Time,
     flooded_at: Time,
 }
@@ -82,6 +89,9 @@ impl Mesh {
             loss: 0.0,
             first_share: FIRST_SHARE,
             cost: None,
+            fanning_since: now,
+            clear_at: now,
+            doubted_until: now,
             reviewed_at: now,
             flooded_at: Time::ZERO,
         }
@@ -122,9 +132,31 @@ impl Mesh {
             // Listeners see only a part of the copies that wait.
             medium.pacer.pauses.drain(now, medium.queue(now) * 2);
         }
-        pipes.measured().for_each(|(node, spacing, trip)| self.fanout.note_pipe(now, node, spacing, trip));
+        self.follow_ways(now, medium.queue(now), pipes);
         pipes.follow_mesh(Some(flood), radios, self.fanout.sought(now, links.neighbours));
         self.choose(now, links, flood);
+    }
+
+    /// Takes what `pipes` show of unicast. Copies that make a `queue` take more than that, so it is measured anew.
+    fn follow_ways(&mut self, now: Time, queue: Duration, pipes: &mut Pipes) {
+        pipes.is_among_floods = !self.is_fanning;
+        let was_clear = self.clear_at > self.fanning_since;
+        if queue < budget::QUEUE / 2 {
+            self.clear_at = now;
+        }
+        if !self.is_fanning {
+            self.fanning_since = now;
+        } else if was_clear && queue > FALLEN_QUEUES[usize::from(!pipes.has_lost(now))] {
+            self.fanout.forget();
+            self.doubted_until = now + DOUBTED_TIME;
+        }
+        if now < self.doubted_until {
+            pipes.end_resting();
+        } else {
+            pipes
+                .measured()
+                .for_each(|(node, spacing, trip)| self.fanout.note_pipe(now, node, spacing, trip));
+        }
     }
 
     /// The share of the air for all bulk, while it is not known whether so many `radios` repeat it.

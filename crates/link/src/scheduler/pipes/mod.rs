@@ -64,6 +64,8 @@ pub struct Pipes {
     ways: Ways,
     /// The neighbours that are scouted whether or not they lack bulk.
     sought: NodeSet,
+    /// Whether this node's broadcasts are flooded on a mesh, and not fanned out.
+    pub(super) is_among_floods: bool,
     /// What each neighbour says, and what this node does.
     news: Vec<PipeNews>,
     own_news: PipeNews,
@@ -115,6 +117,7 @@ impl Pipes {
             broadcasts: Broadcasts::default(),
             ways: Ways::new(links),
             sought: NodeSet::EMPTY,
+            is_among_floods: false,
             news: vec![PipeNews::default(); size],
             own_news: PipeNews::default(),
             least_price: None,
@@ -172,6 +175,16 @@ impl Pipes {
     pub(super) fn share_of_air(&self) -> f64 {
         let share = |news: &PipeNews| if news.has_lost { 1.0 } else { f64::from(news.air) / news::AIR_STEPS };
         self.news.iter().chain([&self.own_news]).map(share).sum()
+    }
+
+    /// Whether a pipe around here has just been lost.
+    pub(super) fn has_lost(&self, now: Time) -> bool {
+        now < self.lost_until || self.news.iter().any(|news| news.has_lost)
+    }
+
+    /// Ends the pipes that have no frame on its way, so that scouts measure their links again.
+    pub(super) fn end_resting(&mut self) {
+        self.pipes.iter_mut().for_each(|pipe| drop(pipe.take_if(|pipe| pipe.flying() == 0)));
     }
 
     /// The open pipes, each with the air of a full frame on its last hop and its least round trip.
@@ -284,11 +297,13 @@ impl Pipes {
 
     fn take_answer(&mut self, now: Time, medium: &Medium, from: NodeId, answer: PipeAnswer, lag: FineClock) {
         let (most, intervals) = (self.most_window(medium), &medium.intervals);
-        let slow = self
-            .broadcasts
-            .cost()
-            .max(intervals.base_rate.packet_time(intervals.frame_bytes))
-            .mul_f64(FAST_SHARE);
+        // Frames that wait behind floods show no fallen link.
+        let broadcast = match self.broadcasts.flood {
+            Some(_) if self.is_among_floods => self.broadcasts.cost(),
+            Some(_) => self.broadcasts.cost().min(LONGEST_FRAME.max(self.broadcasts.hop())),
+            None => self.broadcasts.least(),
+        };
+        let slow = broadcast.max(intervals.base_rate.packet_time(intervals.frame_bytes)).mul_f64(FAST_SHARE);
         let Some(pipe) = &mut self.pipes[from.index()] else {
             if let (0, Some(broadcast)) = (answer.count, answer.spacing) {
                 if self.may_be_outdated(now, medium, broadcast) {

@@ -227,7 +227,7 @@ impl Pipes {
         if self.feeds.take_loss(now) {
             self.lost_until = now + LOST_TIME;
         }
-        let has_lost = now < self.lost_until || self.news.iter().any(|news| news.has_lost);
+        let has_lost = self.has_lost(now);
         if has_lost {
             self.wary_until = now + WARY_TIME;
         }
