@@ -34,6 +34,11 @@ pub fn price(cost: Duration, is_critical: bool, intake: f64, tuning: &Tuning) ->
     if is_critical { cost } else { cost.mul_f64(plenty) * KEY_PRICE }
 }
 
+/// What a round trip takes that is not air.
+pub fn steady_delay(medium: &Medium) -> Duration {
+    medium.flight_time().saturating_sub(RADIO_DELAY) * 2
+}
+
 #[derive(Default)]
 pub struct Pipe {
     /// Whether it has been found to be fast, and whether a broadcast to all who lack its bulk is cheaper all the same.
@@ -113,7 +118,7 @@ impl Pipe {
 
     /// About the air of a full frame on its whole way, or the time that each takes of a `window` if that is more.
     pub fn cost(&self, medium: &Medium, window: u32) -> Duration {
-        let (trip, delay) = (self.trip(), medium.flight_time().saturating_sub(RADIO_DELAY) * 2);
+        let (trip, delay) = (self.trip(), steady_delay(medium));
         let hops = trip.saturating_sub(delay).mul_f64(medium.tuning.pipe_trip);
         self.spacing().unwrap_or(medium.intervals.full_frame).max(hops).max(trip / window)
     }

@@ -8,7 +8,7 @@ use rille_wire::rate::PACKET_HEADER_BYTES;
 use rille_wire::{Cost, DirectKind, SEAL_BYTES};
 
 use super::news::BUSY_TIME;
-use super::pipe::Pipe;
+use super::pipe::{Pipe, steady_delay};
 use super::search::SCOUT_TIME;
 use super::{FAST_SHARE, LEAST_VISIT, Pipes};
 use crate::Links;
@@ -238,6 +238,8 @@ impl Pipes {
     ) -> Option<Burst> {
         let (most, frame_bytes) = (self.most_window(medium).max(1), medium.intervals.frame_bytes as u64);
         let pairs = (self.neighbours.len() as u32 + 1).pow(2);
+        // All pipes share one window, so behind a delay this is the least in which each can get a frame.
+        let round = steady_delay(medium) * self.all().filter(|(_, pipe)| pipe.is_open).count() as u32 / most;
         let pipe = self.pipes[to.index()].as_mut()?;
         let (cost, air) = (pipe.cost(medium, most), pipe.spacing()?);
         let is_first = pipe.frames == 0;
@@ -255,7 +257,7 @@ impl Pipes {
         let proved = if has_bulk && now > pipe.used_since + LEAST_VISIT { cost } else { air };
         if is_first && all.bytes > 0 {
             let proved = if pipe.is_outdone && pipe.used_at > Time::ZERO { cost } else { proved };
-            pipe.is_outdone = proved * all.audience.max(2) as u32 > self.broadcasts.cost();
+            pipe.is_outdone = (proved * all.audience.max(2) as u32).max(round) > self.broadcasts.cost();
             if pipe.is_outdone {
                 tracing::trace!(to = to.0, ?proved, ?air, all.audience, broadcast = ?self.broadcasts.cost(), "outdone");
                 (pipe.next_at, pipe.offered) = (now + LOOK_GAPS[1] * 2, NodeSet::EMPTY);
