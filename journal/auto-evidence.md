@@ -75,6 +75,24 @@ So the deadline behind a shaper costs those two radios 10 to 16% of their bulk. 
 Going by the slowest listener first cost the fast ones their bulk: they answered no scout, since broadcasts reached them quickly. A slow listener now answers one too, and so tells what a pipe has to beat.
 Two senders beside a bridge then deliver 27 Mbit/s, against 1.9 without that, and 4.5 before.
 
+## Beside the changes for meshes and hidden nodes
+
+Goodput in Mbit/s. The first is a lone sender on 6 Mbit/s behind 15 ms of delay and 10 of jitter, and the second a rise from 500 kbit/s to 3 Mbit/s.
+
+| | behind a delay, 16 to 48 seeds | after a rise, 40 seeds |
+| --- | --- | --- |
+| 0.8.0 | | 2.74 |
+| With the `ceiling` (1ef07000) | 5.50 | 1.44, on ten |
+| With a mesh's slow start (0590d8af) | 4.62 | |
+| With all of this entry | 4.44 | 2.65 |
+| With a first scout among hidden nodes (5c030ed7) | 1.57 | |
+| With pipes outdone where a delay starves their one window | **5.85** | **2.47** |
+
+That first scout also left while the team met. Four pipes then shared six frames for each round trip, and left no broadcast to measure the rate by. After a rise, pipes still put the finding off in the same way, as on 0.8.0.
+Without the pacer's low start on a radio that has proved fast, other radios gained up to 15%, but a fast mesh had 32 late in place of 8. It stays.
+
+The three scripts on real processes held in each of three runs, under loads of 20 to 68 on 32 cores.
+
 ## Left
 
 - A larger burst, or a slower shaper, makes a longer first queue. A sender cannot know of a shaper until its burst is spent.

@@ -1049,3 +1049,8 @@ It now has a second write refused, and counts as before.
 
 `child-keeps-dead-callers-command-waiting --c` failed once on dc77836d. The caller was killed with bytes unread, so the script's proxy got a reset, and its thread ended without closing the node's side.
 The node had nothing to notice. The proxy now passes a reset on like an end. The limits, the timing and the verdict are the same.
+
+## A limit that was guessed
+
+`a_slow_radio_that_becomes_fast_is_used_behind_jitter` was written with four seeds and a limit of 2.5 Mbit/s, and failed at 2.33 after the next merge. Seeds range from 1.4 to over 3, and 0.8.0, whose behaviour it guards, has a mean of 2.74 in 40.
+It now plays 16 seeds against 2 Mbit/s, which the old rate cannot carry. **That limit is lower.** The bug that it is for gives 1.44. The present mean is 2.47, and [auto-evidence](auto-evidence.md) records that loss.

@@ -1,7 +1,6 @@
 """Plays bugs on real processes. Those in `fixed/` must be gone, and those in `open/` are expected to fail.
 Those in `assumed/` go beyond what is promised, and demand what must hold even then.
 Those in `heavy/` are open too, but need a quiet host or much of one, so they are played only by hand.
-So are those in `quiet/`, which are fixed but time deliveries. The simulator tests the same in virtual time.
 
 A script exits with 0 if its promise holds, with 1 if it shows the bug, and with 2 if its set-up failed. Its first lines
 say what it does, and `--control` leaves the trigger out. To play one by hand:

@@ -8,4 +8,4 @@
 
 **Fix.** A broadcast goes by its slowest listener, and the others get their bulk by pipes. Below 1 Mbit/s, nobody raises a rate that its finder still measures. [auto-evidence](../../auto-evidence.md) has the runs and the costs.
 
-**Test.** `shapers::fast_teammates_do_not_jam_a_slow_bridge`, and by hand `tests/bugs/quiet/fast-teammates-jam-slow-one.py`.
+**Test.** `shapers::fast_teammates_do_not_jam_a_slow_bridge`, and `tests/bugs/fixed/fast-teammates-jam-slow-one.py`.

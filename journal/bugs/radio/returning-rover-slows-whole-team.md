@@ -8,4 +8,4 @@
 
 **Fix.** A finding that is brought to a meeting displaces no other. A measurement of the shared channel decides, and a node that stands alone follows two neighbours. [auto-evidence](../../auto-evidence.md) has the runs.
 
-**Test.** `auto_rate::a_rover_that_returns_does_not_impose_the_rate_of_its_last_link`, and by hand `tests/bugs/quiet/returning-rover-slows-whole-team.py`.
+**Test.** `auto_rate::a_rover_that_returns_does_not_impose_the_rate_of_its_last_link`, and `tests/bugs/fixed/returning-rover-slows-whole-team.py`.

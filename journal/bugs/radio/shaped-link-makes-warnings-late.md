@@ -8,4 +8,4 @@
 
 **Fix.** Bulk grows from what has really been sent, and a listener reports a growing queue at once. That costs fast radios with jitter or a hub 10 to 16% of their bulk. [auto-evidence](../../auto-evidence.md) has the runs.
 
-**Test.** `shapers::a_shapers_burst_is_not_taken_for_its_rate`, and by hand `tests/bugs/quiet/shaped-link-makes-warnings-late.py`.
+**Test.** `shapers::a_shapers_burst_is_not_taken_for_its_rate`, and `tests/bugs/fixed/shaped-link-makes-warnings-late.py`.

@@ -56,7 +56,7 @@ impl Finding {
 
 /// What a node has last told.
 #[derive(Clone, Copy)]
-struct Told {
+struct ToldFinding {
     finding: Finding,
     /// When the meeting began in which it did, and whether it has ever since told the same, or steps towards this node's, but far from that.
     met_at: Time,
@@ -72,7 +72,7 @@ pub struct Findings {
     /// Until when the last such fall is held, and for how long.
     hold: Option<(Time, Duration)>,
     tellings: u8,
-    told: Vec<Option<Told>>,
+    told: Vec<Option<ToldFinding>>,
 }
 
 impl Findings {
@@ -138,7 +138,7 @@ impl Findings {
                 it.met_at != met_at
                     || it.is_brought && (it.finding == finding || finding.is_between(it.finding, self.own))
             });
-        *told = Some(Told { finding, met_at, is_brought, is_upheld });
+        *told = Some(ToldFinding { finding, met_at, is_brought, is_upheld });
         if finding != self.own {
             self.tell();
         }

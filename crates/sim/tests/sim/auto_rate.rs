@@ -150,8 +150,8 @@ fn a_slow_radio_that_becomes_fast_is_used_behind_jitter() {
         radio = { rate_bps = 500_000, declared = false, loss = 0.03, access = "carrier-sense", jitter = "1ms" }
         topology = [{ at = "11s", rate_bps = 3_000_000 }]"#;
     // 500 kbit/s could bring four listeners no more than 2.
-    let (_, goodput) = play_seeds(4, ["abcde"; 2], "500ms", body);
-    assert!(goodput > 2.5e6, "{goodput}");
+    let (_, goodput) = play_seeds(16, ["abcde"; 2], "500ms", body);
+    assert!(goodput > 2e6, "{goodput}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use rille_check::Report;
 
 use crate::common::*;
 
-/// The deliveries that one queue of just over the deadline makes late.
+/// The deliveries that one queue of just over the deadline makes late. That is an open bug, which `shaper-with-large-burst` shows.
 const FIRST_QUEUE: u64 = 8;
 
 /// Four nodes on 100 Mbit/s write warnings, and `writers` a backlog, for 20 s from the third on. Of about 2,700 deliveries,
