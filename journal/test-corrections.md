@@ -1054,3 +1054,8 @@ The node had nothing to notice. The proxy now passes a reset on like an end. The
 
 `a_slow_radio_that_becomes_fast_is_used_behind_jitter` was written with four seeds and a limit of 2.5 Mbit/s, and failed at 2.33 after the next merge. Seeds range from 1.4 to over 3, and 0.8.0, whose behaviour it guards, has a mean of 2.74 in 40.
 It now plays 16 seeds against 2 Mbit/s, which the old rate cannot carry. **That limit is lower.** The bug that it is for gives 1.44. The present mean is 2.47, and [auto-evidence](auto-evidence.md) records that loss.
+
+## A large record among losses
+
+`bulk_makes_way_for_a_large_record` demanded no late delivery on three seeds with 10% loss, and had one once bulk began more slowly. A like scenario has 5 late in 240 seeds without that change, and 6 with it.
+So any change in the order of events failed it about once in 15. That case now plays 30 seeds and allows two. With one seed in five late, the old form passed half of the time, and the new one passes once in 20.
