@@ -1049,3 +1049,8 @@ It now has a second write refused, and counts as before.
 
 `child-keeps-dead-callers-command-waiting --c` failed once on dc77836d. The caller was killed with bytes unread, so the script's proxy got a reset, and its thread ended without closing the node's side.
 The node had nothing to notice. The proxy now passes a reset on like an end. The limits, the timing and the verdict are the same.
+
+## Idle air in a crowd
+
+`a_crowd_with_few_poses_leaves_little_air_idle_beside_a_backlog` was expected to fail until [its cause](crowd-losses.md) was fixed. Its one run then left 5.3 to 6.5% idle, with the order of events, against a limit of 6.
+It now holds the mean of that seed and the next two to the same limit. That is 4.6 to 5.1 in two builds with the fix, and 8.9 on 338cd33d.

@@ -92,6 +92,11 @@ impl Losses {
         self.links[node.index()].stray_share
     }
 
+    /// The share of all frames that are lost.
+    pub fn radio_share(&self) -> f64 {
+        self.radio.share
+    }
+
     /// The chance that one more try fails, after one has, on any link.
     pub fn radio_risk(&self) -> f64 {
         if self.is_frugal && self.radio.share < RARE_SHARE {

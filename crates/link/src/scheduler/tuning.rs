@@ -82,7 +82,7 @@ tuning! {
 
     /// The mean wait for the channel that is aimed at, in full frames.
     queue_target = 1.8,
-    /// It is less among more writers of time-sensitive records than these, of which the same queue would have so many contend that their frames collide.
+    /// It is less among more contenders than these, of which the same queue would have so many contend that their frames collide.
     contenders = 10,
     /// The same with hidden nodes, where the queue is less even.
     hidden_target = 1.5,

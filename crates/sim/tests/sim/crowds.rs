@@ -135,6 +135,13 @@ fn fast_poses_of_a_large_crowd_leave_bulk_its_air() {
 fn a_crowd_with_few_poses_leaves_little_air_idle_beside_a_backlog() {
     let mut scenario = Scenario::parse(include_str!("../../../scenario/scenarios/crowd.toml")).unwrap();
     (scenario.duration, scenario.settle) = (Duration::from_secs(25), Duration::ZERO);
-    let report = play_seeds(scenario, 300101..=300101).remove(0);
-    assert!(report.air.account.idle < 0.06, "air is idle\n{report}");
+    let idle: Vec<_> = play_seeds(scenario, 300101..=300103).iter().map(|it| it.air.account.idle).collect();
+    assert!(idle.iter().sum::<f64>() < 3.0 * 0.06, "air is idle: {idle:?}");
+}
+
+#[test]
+fn a_crowd_with_few_writers_keeps_a_short_queue_while_its_frames_collide() {
+    let scenario = Scenario::parse(include_str!("../crowds/colliding-crowd.toml")).unwrap();
+    let goodputs: Vec<_> = play_seeds(scenario, 1..=3).iter().map(|it| it.goodput_bps).collect();
+    assert!(goodputs.iter().sum::<f64>() > 3.0 * 2.7e6, "{goodputs:?}");
 }

@@ -39,6 +39,8 @@ const MEETING_TIME: Duration = ms(700);
 /// Applications may be starting for this long after nodes meet. They have once no further writer has appeared for the second time.
 const FIRST_WRITE_TIME: Duration = ms(3000);
 const NEXT_WRITER_TIME: Duration = ms(300);
+/// From the first share of lost frames on, nodes without time-sensitive records begin to count as contenders. At the second all do.
+const CONTENDED_LOSS: [f64; 2] = [0.12, 0.18];
 /// However many nodes contend, this much of the queue's target is left.
 const LEAST_QUEUE_SHARE: f64 = 0.4;
 /// Open slots only spread frames out, so a node tells its clock once in this many rounds. Clocks drift by under a millisecond meanwhile.
@@ -113,8 +115,7 @@ impl Slotted {
         medium.contention = self.contention.wait();
         medium.has_hidden = self.slots.has_table();
         let Tuning { hidden_target, queue_target, contenders, .. } = medium.tuning;
-        let writers = self.count_writers(now, links, traffic);
-        let spread = (contenders / writers as f64).clamp(LEAST_QUEUE_SHARE, 1.0);
+        let spread = (contenders / self.count_contenders(now, links, traffic)).clamp(LEAST_QUEUE_SHARE, 1.0);
         medium.queue_frames = if medium.has_hidden { hidden_target } else { queue_target * spread };
         if medium.has_writers
             && !medium.is_guarded
@@ -126,15 +127,20 @@ impl Slotted {
         medium.advance(now, links, |node| self.slots.bid_of(node, links));
     }
 
-    /// How many nodes contend in every round, because they write time-sensitive records. While applications are starting, all may.
-    fn count_writers(&mut self, now: Time, links: &Links, traffic: &Traffic) -> usize {
+    /// How many nodes contend in every round. Those do who write time-sensitive records, and while applications are starting all may.
+    /// Where many frames are lost, all have something to report, and their collisions keep it so.
+    fn count_contenders(&mut self, now: Time, links: &Links, traffic: &Traffic) -> f64 {
         if std::mem::replace(&mut self.origins, traffic.origins) < traffic.origins {
             self.new_writer_at = now;
         }
         let is_new = |node| now < links.session(node).since + FIRST_WRITE_TIME;
         let is_starting = (traffic.origins <= 1 || now < self.new_writer_at + NEXT_WRITER_TIME)
             && links.heard.iter().any(is_new);
-        (links.heard.len() + 1).min(if is_starting { usize::MAX } else { traffic.origins })
+        let [least, most] = CONTENDED_LOSS;
+        let share = if is_starting { 1.0 } else { (links.losses.radio_share() - least) / (most - least) };
+        let nodes = links.heard.len() + 1;
+        let others = nodes.saturating_sub(traffic.origins);
+        (nodes - others) as f64 + others as f64 * share.clamp(0.0, 1.0)
     }
 
     /// Notes the bid of a frame, and adds the clock and the table if it is the home frame.
