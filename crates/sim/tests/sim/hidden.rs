@@ -35,3 +35,10 @@ fn last_calls_on_faint_links_do_not_drown_in_their_collisions() {
     let goodput = mean(&reports, |report| report.goodput_bps);
     assert!(collided < 0.14 && goodput > 1.6e6, "{collided} {goodput}");
 }
+
+#[test]
+fn last_calls_get_through_between_hidden_pipes() {
+    let reports = play_seeds(include_str!("../hidden/star.toml"), 1..=6);
+    let late: u64 = reports.iter().map(|report| report.urgent.late).sum();
+    assert!(late < 15 && reports.iter().all(|report| report.urgent.count > 0), "{late}");
+}

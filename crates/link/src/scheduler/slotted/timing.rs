@@ -207,9 +207,12 @@ impl Asking<'_> {
         let least_air = medium.airtime(rate, self.least_bytes());
         // Where slots may overlap, a frame that cannot be cut leaves if half of it fits.
         let least_air = if slots.is_guarded() { least_air } else { least_air.min(intervals.full_frame / 2) };
+        // Hidden pipes leave few gaps, and it takes many tries to hit one.
+        let has_pipes = medium.pipe_bid.is_some() || medium.left_by_pipes.is_some();
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
             _ if !slots.has_hidden_rivals() || now < slotted.queuing_until => (due, reason),
+            Reason::LastCall if !demand.is_surging && medium.grid.slowness == 0 && has_pipes => (due, reason),
             Reason::LastCall if !demand.is_surging => {
                 let slot = fit(due, medium.airtime(rate, SHORT_BYTES), true);
                 (slot.min(due.max(outlet.after(CALL_GAP))), reason)
