@@ -1054,3 +1054,8 @@ The node had nothing to notice. The proxy now passes a reset on like an end. The
 
 `a_crowd_with_few_poses_leaves_little_air_idle_beside_a_backlog` was expected to fail until [its cause](crowd-losses.md) was fixed. Its one run then left 5.3 to 6.5% idle, with the order of events, against a limit of 6.
 It now holds the mean of that seed and the next two to the same limit. That is 4.6 to 5.1 in two builds with the fix, and 8.9 on 338cd33d.
+
+## A large record among losses
+
+`bulk_makes_way_for_a_large_record` demanded no late delivery on three seeds with 10% loss, and had one once bulk began more slowly. A like scenario has 5 late in 240 seeds without that change, and 6 with it.
+So any change in the order of events failed it about once in 15. That case now plays 30 seeds and allows two. With one seed in five late, the old form passed half of the time, and the new one passes once in 20.
