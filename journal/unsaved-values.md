@@ -26,6 +26,9 @@ Bulk lost 14 points already at 150 ms, since a pose that has spent its time on t
 | `tube-short`, 5 ms | 69.0/47.5; 0 | 69.1/47.4; 0 | 69.1/47.4; 0 | not run |
 | 300 ms | 59.4/28.2; 7,632, 8,486, 8,772 | 67.9/45.8; 222, 322, 403 | 67.8/46.1; 140, 157, 269 | 67.8/46.1; 140, 157, 287 |
 
+On ccccd4ad the three scenarios have 78.4/73.1, 87.3/86.3 and 68.9/47.0 at 5 ms, and none late. With `"auto"`, `kestrel-short` has 78.5/72.9, 77.8/71.1 and 77.0/71.1 at 5, 150 and 300 ms.
+One delivery is then late at 150 ms, in the team's first second, and 801 are at 300 ms.
+
 The builds also have other changes since 0.8.0. On 338cd33d and seeds 9101 to 9103, the first change alone left 5 ms at 82.1/71.4, and took 150 ms from 77.5/58.9 to 81.5/71.1, and 300 ms from 75.5/57.1 to 80.1/70.7.
 The second seemed to cost 1.5 points at 300 ms. On seeds 9401 to 9410 it took 67.9 to 68.3, and the late ones from 5,285 to 3,073.
 
@@ -45,9 +48,12 @@ No reader went back, and no node began an epoch.
 | 300 ms, and three rounds of kills | 1,193 of 2,879 | 0 of 2,787 | 183 of 445 | 205 of 446 |
 | 3 ms to 1.5 s, and five rounds | 1,172 of 2,780 | 57 of 2,757 | 180 of 433 | 181 of 427 |
 
+With the permit (ccccd4ad), three runs at 300 ms had 41, 26 and 44 late poses of about 2,900, and one on the uneven disk 40 of 2,577. In the two runs that I traced, all were a restarted node's, within 2 s of its first answer.
+Its permit takes two commits. Keeping the last boot's until this boot's first commit has ended might cure that, and was not tried.
+
 ## The crash cases
 
-`--focus crashes` came first, and 338cd33d gave no wrong answer in its seeds 1 to 600. Nor did the first change in 1 to 320, or the first two in 10,001 to 12,000.
+`--focus crashes` came first, and 338cd33d gave no wrong answer in its seeds 1 to 600. Nor did the first change in 1 to 320, the first two in 10,001 to 12,000, or all three in 1 to 900.
 
 | the first change, without a guard | failed cases of 320 | its test in `core/tests/calls/unsaved.rs` |
 | --- | --- | --- |
