@@ -54,7 +54,40 @@ In the order of building, seeds 1 to 3. Each row has those above it. The trials 
 Exempting new values from the budget gained nothing. Probing slow links against the whole flood made a line of four late after the finding: 64 in 40 starts, and 17 once a hop had to beat one radio's copies.
 Ending the doubt on any teammate's full frame spread one node's mistake, and the vineyard had 345 late in eight starts. Only an older teammate ends it now.
 
-RESULTS
+## Results
+Seeds 31 to 33, which nothing was tuned on, at fcbcb096. The meshes were drawn once, before any tuning, and last 50 s. They have poses, warnings, findings, claims and a backlog.
+
+| mesh | 0.8.0 | 0.8.0 without broadcast | now |
+| --- | --- | --- | --- |
+| the vineyard | 30 / 6; 506 | 50 / 29; 0, on other seeds | 64 / 58; 0 |
+| line of 4, 6 Mbit/s, 3 copies | 55 / 44; 3 | 54 / 42; 0 | 55 / 42; 0 |
+| tree of 6, 6 Mbit/s, declared | 53 / 23; 1 | 54 / 29; 0 | 65 / 68; 0 |
+| ring of 8, 1 Mbit/s | 24 / 2; 131 | 50 / 26; 0 | 59 / 54; 13 |
+| cluster of 12, 3 Mbit/s, jitter, declared | 40 / 2; 231 | 49 / 8; 0 | 55 / 36; 22 |
+| star of 5, 3 Mbit/s, slow unicast | 56 / 52; 0 | 52 / 37; 0 | 55 / 51; 10 |
+| tree of 7, 2 Mbit/s, 3 copies, jitter, declared | 23 / 0; 5,731 | 45 / 8; 0 | 47 / 24; 457 |
+| grid of 10, 3 Mbit/s, jitter | 42 / 2; 68 | 46 / 22; 0 | 47 / 9; 3 |
+| line of 3, 3 Mbit/s, declared | 71 / 98; 2 | 52 / 21; 0 | 78 / 100; 0 |
+| tree of 16, 12 Mbit/s | 16 / 2; 9,186 | 1 / 0; 15,540 | 21 / 5; 645 |
+| ring of 4, 3 Mbit/s, declared | 70 / 88; 0 | 52 / 18; 0 | 73 / 96; 0 |
+| cluster of 6, 2 Mbit/s, slow unicast | 49 / 23; 19 | 51 / 29; 0 | 47 / 22; 0 |
+| star of 8, 2 Mbit/s, jitter, declared | 36 / 3; 70 | 46 / 6; 0 | 54 / 31; 1 |
+| tree of 12, 12 Mbit/s | 41 / 6; 37 | 23 / 4; 0 | 36 / 8; 33 |
+| grid of 5, 3 Mbit/s, 3 copies, declared | 48 / 15; 213 | 49 / 15; 0 | 75 / 100; 11 |
+| line of 7, 2 Mbit/s, 3 copies | 16 / 0; 10,761 | 52 / 32; 0 | 60 / 62; 505 |
+| tree of 10, 1 Mbit/s, jitter, declared | 6 / 0; 23,342 | 46 / 4; 0 | 23 / 2; 3,997 |
+| ring of 3, 6 Mbit/s, slow unicast | 74 / 100; 0 | 81 / 100; 0 | 73 / 100; 0 |
+| cluster of 16, 6 Mbit/s, 2 copies, jitter, declared | 10 / 0; 38,752 | 46 / 10; 0 | 8 / 2; 4,308 |
+
+So the default delivers more than unicast on most, but not on all, and unicast still has fewer late records. On the vineyard, two of four other seeds had 3 and 5 late in the first two seconds.
+`routed-mesh` has 68 / 54 on these seeds, and had 53 to 63 on others. It was not compared with 0.8.0 on the same ones.
+
+A model tester found that nodes went on fanning out after their fast links had fallen: 661 late on four seeds, against 58 before all this. A queue now has them flood until the links are measured anew, which gives 55.
+That costs meshes with jitter, where such a queue comes by chance: the grid of 10 delivered 17 without it, the tree of 10 at 1 Mbit/s 4, and the cluster of 16 had 5.
+
+Eight nodes without broadcast cannot carry the brief's poses on 1 Mbit/s. A version's seven copies take 16 ms, so one in 150 ms from each is 87% of the air, and a warning a second from each 15% more.
+Admission already charges each listener, and refuses about 40%. It was left as it is. Of the rest 0.04% are late where the radio retransmits, and 1 to 4% where it does not.
+
 ## What stands in the way
 - **The first meeting.** Where a small flood takes 11 ms or more, greetings and poses overfill the air within 0.3 s, before any evidence. Told the cost after 0.15 s, three such meshes still had 48, 170 and 2,900 late in a run.
   Only fanning out from the start cures that, and on a slow radio without a mesh it would multiply the load.
