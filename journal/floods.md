@@ -55,7 +55,7 @@ Exempting new values from the budget gained nothing. Probing slow links against 
 Ending the doubt on any teammate's full frame spread one node's mistake, and the vineyard had 345 late in eight starts. Only an older teammate ends it now.
 
 ## Results
-Seeds 31 to 33, which nothing was tuned on, at fcbcb096. The meshes were drawn once, before any tuning, and last 50 s. They have poses, warnings, findings, claims and a backlog.
+Seeds 31 to 33, which nothing was tuned on, at fcbcb096. The meshes were drawn once, and were tuned on with other seeds. They last 50 s. They have poses, warnings, findings, claims and a backlog.
 
 | mesh | 0.8.0 | 0.8.0 without broadcast | now |
 | --- | --- | --- | --- |
