@@ -121,3 +121,13 @@ fn a_mesh_that_floods_leaves_its_air_to_pipes() {
     assert_late_at_most_once_in(2000, 7000, &reports);
     reports.iter().for_each(|report| assert!(report.goodput_bps > 5e6, "{report}"));
 }
+
+/// An open bug, which the known issues list. Without a charge for floods it delivered 1.7%, though 0.4% of its poses were late.
+#[test]
+#[should_panic(expected = "bulk gets less")]
+fn a_mesh_with_long_overhead_leaves_bulk_its_air() {
+    let reports = play_seeds("mesh-with-long-overhead");
+    assert_late_at_most_once_in(500, 10_000, &reports);
+    let share = reports.iter().map(|report| report.delivered_share).sum::<f64>() / 3.0;
+    assert!(share > 0.016, "bulk gets less: {share}");
+}
