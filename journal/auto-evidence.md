@@ -92,6 +92,8 @@ Goodput in Mbit/s. The first is a lone sender on 6 Mbit/s behind 15 ms of delay 
 That first scout also left while the team met. Four pipes then shared six frames for each round trip, and left no broadcast to measure the rate by. After a rise, pipes still put the finding off in the same way, as on 0.8.0.
 Without the pacer's low start on a radio that has proved fast, other radios gained up to 15%, but a fast mesh had 32 late in place of 8. It stays.
 
+A sample of a full channel took the queue at a bridge for a flood. A pipe through that bridge then seemed cheap, and held the window of the fast ones: 3.1 Mbit/s in place of 8.6, on one seed of eight. No sample counts while one listener tells ten times the rate of another. At 32 times that missed the case.
+
 The three scripts on real processes held in each of three runs, under loads of 20 to 68 on 32 cores.
 
 ## Kestrel
@@ -104,7 +106,7 @@ Picture / delivered on seeds 300101 to 300103. None was late.
 | `patchy-short` | 87.0 / 78.6 | 87.4 / 81.7 | 87.3 / 81.9 |
 | `tube-short` | 69.3 / 44.0 | 69.5 / 44.1 | 69.6 / 44.3 |
 
-With the `ceiling` alone, whole shifts of `kestrel` on seeds 701 and 702 had none late of 6.2 million.
+With the `ceiling` alone, whole shifts of `kestrel` on seeds 701 and 702 had none late of 6.2 million. With all but the last merges, `backlog` had none late on seeds 701 to 740. The goal of 100 seeds was not played out.
 
 ## Left
 

@@ -162,8 +162,8 @@ impl Broadcasts {
         if self.flood.is_some() {
             self.costs = Default::default();
         }
-        // Frames out of hearing would pass for a flood's copies.
-        if !medium.is_busy || medium.has_hidden || self.flood.is_some() {
+        // Frames out of hearing would pass for a flood's copies, and so would the queue at a slow bridge.
+        if !medium.is_busy || medium.has_hidden || self.flood.is_some() || links.has_slow_listener() {
             self.sample = None;
             return false;
         }
