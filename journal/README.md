@@ -141,6 +141,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [several-radios](several-radios.md) | How does a node use several radios, and measure each link's rate? |
 | [trains](trains.md) | How does a broadcast radio use a fast link to one neighbour? |
 | [pipes](pipes.md) | How is a broadcast radio to use all its fast links? |
+| [hidden-pipes](hidden-pipes.md) | Where does the air go among hidden nodes? |
 | [floods](floods.md) | What should nodes do on a mesh that repeats each broadcast? |
 | [hubs](hubs.md) | How do many writers share a radio without broadcast? |
 | [auto-start](auto-start.md) | What is sent while a radio's rate is unknown, or has just fallen? |

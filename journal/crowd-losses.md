@@ -22,6 +22,9 @@ On seeds 11 to 13, 0.7.0 delivers 44.8 and 73.5 in the first two, and the full q
 
 **Counting only known writers** cost a crowd whose poses begin 1.5 s after it meets: the load had risen by then. Eighteen writers with carrier sense and 15% loss delivered 30.6 in place of 35.2 over 20 s, on seeds 1 to 5. So for 3 s after a meeting all count as writers, until some have written and no further one has appeared for 300 ms. Without that last wait, one run in six of 24 writers with carrier sense began with a jam.
 
+**Collisions make all nodes contend.** A model tester drew 44 crowds, and two with carrier sense and much loss delivered a third less with the full queue. So the other nodes count again as the measured loss rises from 12 to 18%.
+On seeds 1 to 4, the worse one delivers 13.2 on 338cd33d, 7.5 with the full queue, and 13.3 now. With 2% of noise in place of 10, it has 27.9, 25.6 and 27.5.
+
 **A longer queue for many writers** does not work. With `contenders` at 10, 14 and 20, `throng` with carrier sense had 6, 198 and 763 late in three runs of 20 s, and delivered 24, 20 and 2. Without collisions, 24 writers would gain two points.
 
 ## A frame for each version
@@ -36,3 +39,5 @@ Seeds 1 and 2, for 20 s. No run of the last two columns had a late record.
 | 18 at 20 Hz, with carrier sense and 15% loss | 68, 0.7 | 86, 3.4 | 86, 3.4 |
 
 This is a trade, and the promise decides it: versions are skipped where they would take over half of the air. Counting so in every crowd gave the last row 49 and 4.3, and would skip versions of smaller teams that have air for them.
+
+About one record of `crowd` in 400,000 is still late, with either queue and in 0.7.0 too. That is not traced.

@@ -126,6 +126,8 @@ tuning! {
     pipe_window = 0.08,
     /// Those of all nodes around here fill this many such windows.
     pipe_windows = 2,
+    /// Between guarded slots each has a whole one, unless this share of the broadcasts is lost.
+    pipe_loss = 0.2,
     /// A pipe's cost is at least this share of its round trip.
     pipe_trip = 0.4,
     /// A dear pipe's share of the air falls with this power of its cost.

@@ -42,3 +42,19 @@ fn last_calls_get_through_between_hidden_pipes() {
     let late: u64 = reports.iter().map(|report| report.urgent.late).sum();
     assert!(late < 15 && reports.iter().all(|report| report.urgent.count > 0), "{late}");
 }
+
+#[test]
+fn two_groups_with_one_faint_link_are_seldom_late_when_they_start() {
+    let reports = play_seeds(include_str!("../hidden/pit.toml"), 1..=40);
+    let late: u64 = reports.iter().map(|report| report.urgent.late).sum();
+    assert!(late < 35 && reports.iter().all(|report| report.urgent.count > 0), "{late}");
+}
+
+/// An open bug, which the known issues list.
+#[test]
+#[should_panic(expected = "of the frames collide")]
+fn last_calls_beside_pipes_do_not_drown_in_their_collisions() {
+    let reports = play_seeds(include_str!("../hidden/fast-field.toml"), 1..=3);
+    let collided = mean(&reports, |report| report.air.collided_share);
+    assert!(collided < 0.1, "{collided} of the frames collide");
+}

@@ -91,6 +91,9 @@ pub struct Pipes {
     /// Whether a pipe around here has lately been lost, and until when that counts.
     is_wary: bool,
     wary_until: Time,
+    /// Whether so many frames between guarded slots have lately been lost that longer bursts would make records late, and until when that counts.
+    is_lossy: bool,
+    lossy_until: Time,
     /// When a broadcast may next carry what is left to pipes.
     trickle_at: Time,
     /// Until when a frame has been waiting for a slot.
@@ -134,6 +137,8 @@ impl Pipes {
             fallen_at: None,
             is_wary: false,
             wary_until: Time::ZERO,
+            is_lossy: false,
+            lossy_until: Time::ZERO,
             trickle_at: now,
             needs_slot_until: Time::ZERO,
             window: 2.0,
@@ -224,8 +229,8 @@ impl Pipes {
     /// Each has an equal part of those, or what the others leave.
     fn window(&self, medium: &Medium) -> u32 {
         let most = self.most_window(medium);
-        // Between guarded slots only a body's winner sends, and it [asks first](Self::burst_frames) whether a link is still there.
-        if medium.is_guarded {
+        // Only a body's winner sends, on links that are still there.
+        if pipe::asks_first(medium) && !self.is_lossy {
             return (self.window as u32).max(2).min(most);
         }
         let windows = if self.is_wary { WARY_WINDOWS } else { medium.tuning.pipe_windows };

@@ -231,7 +231,13 @@ impl Pipes {
         if has_lost {
             self.wary_until = now + WARY_TIME;
         }
-        self.is_wary = now < self.wary_until || self.broadcasts.is_strained();
+        if medium.is_guarded
+            && (links.losses.radio_share() > medium.tuning.pipe_loss || self.broadcasts.is_strained())
+        {
+            self.lossy_until = now + WARY_TIME;
+        }
+        self.is_lossy = now < self.lossy_until;
+        self.is_wary = now < self.wary_until || self.broadcasts.is_strained() || self.is_lossy;
         let idle_time = IDLE_TIMES[usize::from(has_lost && self.search.hurry(now) && !medium.is_guarded)];
         for pipe in &mut self.pipes {
             pipe.take_if(|pipe| {

@@ -34,6 +34,11 @@ pub fn price(cost: Duration, is_critical: bool, intake: f64, tuning: &Tuning) ->
     if is_critical { cost } else { cost.mul_f64(plenty) * KEY_PRICE }
 }
 
+/// Whether a pipe proves its link in each body that it wins, before it sends in earnest. Behind a delay, that would take most of the body.
+pub fn asks_first(medium: &Medium) -> bool {
+    medium.is_guarded && medium.flight_time() <= RADIO_DELAY
+}
+
 #[derive(Default)]
 pub struct Pipe {
     /// Whether it has been found to be fast, and whether a broadcast to all who lack its bulk is cheaper all the same.

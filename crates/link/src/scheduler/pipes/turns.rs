@@ -8,7 +8,7 @@ use rille_wire::rate::PACKET_HEADER_BYTES;
 use rille_wire::{Cost, DirectKind, SEAL_BYTES};
 
 use super::news::BUSY_TIME;
-use super::pipe::Pipe;
+use super::pipe::{Pipe, asks_first};
 use super::search::SCOUT_TIME;
 use super::{FAST_SHARE, LEAST_VISIT, Pipes};
 use crate::Links;
@@ -92,7 +92,7 @@ impl Pipes {
             if links.neighbours.contains(node)
                 && flying + frames.min(window / 2 + 1) <= window
                 && overdue_at > now
-                && !(medium.is_guarded && pipe.is_waiting())
+                && !(asks_first(medium) && pipe.is_waiting())
             {
                 let place = if medium.is_guarded { pipe.place.max(self.place) } else { pipe.turn_at };
                 let frame = self.frame_air(medium, pipe);
@@ -191,7 +191,7 @@ impl Pipes {
         match self.window(medium) {
             // The link may have fallen meanwhile. The radio would then try each frame at length, while this node's records wait.
             _ if now > pipe.used_at + BUSY_TIME => 2,
-            _ if medium.is_guarded && now > pipe.answered_at + ANSWER_TIME => 2,
+            _ if asks_first(medium) && now > pipe.answered_at + ANSWER_TIME => 2,
             window if self.is_pipelined(medium, pipe) => (window / 2).max(2),
             window => window,
         }
