@@ -71,9 +71,40 @@ The queue when a burst ends is about the burst, times the growth a second, times
 | **Muted once it is not 35% reached** | 0 in 48 | 3.5; 6.7 |
 
 So the deadline behind a shaper costs those two radios 10 to 16% of their bulk. Radios of 6 Mbit/s without jitter or a hub lose nothing.
+A model that had not written it measured 3 Mbit/s with 1 ms of jitter on four seeds: 47.1% delivered in 30 s in place of 51.9, and 53.8% in 120 s in place of 55.8. On real UDP, a listener with 20 Mbit/s beside two with 3 got 6.0 Mbit/s in place of 8.6, in one run.
 
 Going by the slowest listener first cost the fast ones their bulk: they answered no scout, since broadcasts reached them quickly. A slow listener now answers one too, and so tells what a pipe has to beat.
 Two senders beside a bridge then deliver 27 Mbit/s, against 1.9 without that, and 4.5 before.
+
+## Beside the changes for meshes and hidden nodes
+
+Goodput in Mbit/s. The first is a lone sender on 6 Mbit/s behind 15 ms of delay and 10 of jitter, and the second a rise from 500 kbit/s to 3 Mbit/s.
+
+| | behind a delay, 16 to 48 seeds | after a rise, 40 seeds |
+| --- | --- | --- |
+| 0.8.0 | | 2.74 |
+| With the `ceiling` (1ef07000) | 5.50 | 1.44, on ten |
+| With a mesh's slow start (0590d8af) | 4.62 | |
+| With all of this entry | 4.44 | 2.65 |
+| With a first scout among hidden nodes (5c030ed7) | 1.57 | |
+| With pipes outdone where a delay starves their one window | **5.85** | **2.47** |
+
+That first scout also left while the team met. Four pipes then shared six frames for each round trip, and left no broadcast to measure the rate by. After a rise, pipes still put the finding off in the same way, as on 0.8.0.
+Without the pacer's low start on a radio that has proved fast, other radios gained up to 15%, but a fast mesh had 32 late in place of 8. It stays.
+
+The three scripts on real processes held in each of three runs, under loads of 20 to 68 on 32 cores.
+
+## Kestrel
+
+Picture / delivered on seeds 300101 to 300103. None was late.
+
+| | 0.8.0 on `"auto"` | now | now, declared |
+| --- | --- | --- | --- |
+| `kestrel-short` | 79.5 / 69.3 | 79.1 / 69.1 | 79.6 / 68.7 |
+| `patchy-short` | 87.0 / 78.6 | 87.4 / 81.7 | 87.3 / 81.9 |
+| `tube-short` | 69.3 / 44.0 | 69.5 / 44.1 | 69.6 / 44.3 |
+
+With the `ceiling` alone, whole shifts of `kestrel` on seeds 701 and 702 had none late of 6.2 million.
 
 ## Left
 
