@@ -34,6 +34,11 @@ pub fn price(cost: Duration, is_critical: bool, intake: f64, tuning: &Tuning) ->
     if is_critical { cost } else { cost.mul_f64(plenty) * KEY_PRICE }
 }
 
+/// Whether a pipe proves its link in each body that it wins, before it sends in earnest. Behind a delay, that would take most of the body.
+pub fn asks_first(medium: &Medium) -> bool {
+    medium.is_guarded && steady_delay(medium).is_zero()
+}
+
 /// What a round trip takes that is not air.
 pub fn steady_delay(medium: &Medium) -> Duration {
     medium.flight_time().saturating_sub(RADIO_DELAY) * 2
