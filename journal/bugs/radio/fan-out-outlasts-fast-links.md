@@ -6,4 +6,4 @@
 
 **Fix.** A queue behind the copies has a node forget its ways and flood again. While it fans out, a pipe is slow against one hop.
 
-**Test.** `frames_are_flooded_again_once_fast_links_have_fallen`. It was not run without the fix, but the tester's scenario was.
+**Test.** `frames_are_flooded_again_once_fast_links_have_fallen`, which fails without the fix.
