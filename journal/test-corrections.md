@@ -1034,6 +1034,7 @@ It now demands a mean of 0.84 over eight seeds, where both have 0.845. That marg
 In `disks-9100009` a client shows a node an own version that it never gave out, before that first log has had a voter's answer. A write above `max_bytes` then gets `CatchingUp`, and the simulator demanded `TooLarge`.
 But a new log in place of a lost one, whose client kept its floors, sees just the same, and may lack a revision that allows the write. `a_first_log_that_is_shown_an_own_version_puts_off_a_write_that_a_lost_revision_allows` plays that history.
 The checker already allowed a misled node to refuse reads. It now allows that node this answer too, and only for a write that it could have refused for good.
+**That excuse is wider than its reason.** `has_misled` lasts for the rest of the run, follows a foreign token too, and covers any log, also one that has had its voters' answers. It has not been narrowed.
 
 ## A swapped card
 
