@@ -40,4 +40,5 @@ Seeds 1 and 2, for 20 s. No run of the last two columns had a late record.
 
 This is a trade, and the promise decides it: versions are skipped where they would take over half of the air. Counting so in every crowd gave the last row 49 and 4.3, and would skip versions of smaller teams that have air for them.
 
+With all changes, on the new seeds 801 to 803, `crowd` delivers 46.4 where 0.8.0 has 41.8, with 1 late for 3. `all-total-32` delivers 76.3 for 69.7, with none.
 About one record of `crowd` in 400,000 is still late, with either queue and in 0.7.0 too. That is not traced.

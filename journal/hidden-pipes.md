@@ -11,7 +11,25 @@ Further teams were drawn: 5 to 18 nodes that move over two or three hops, with u
 Of the first 24, five delivered under 8% in 0.8.0, and four lost over a sixth of their frames to collisions.
 
 ## Results
-The steps below double what the yard delivers, and nearly double the pit.
+Seeds 801 to 803 were not used before. The goals were 31 and 30, and both are missed.
+
+| | 0.8.0 | late | ecc7a4e8, with all steps | late | now | late |
+| --- | --- | --- | --- | --- | --- | --- |
+| Yard | 50.0 / 14.0 | 0 | 54.1 / 28.8 | 0 | 52.0 / 22.7 | 0 of 47,701 |
+| Pit | 36.1 / 16.0 | 9 | 46.3 / 29.7 | 2 | 45.0 / 24.3 | 3 of 36,285 |
+| Twenty unseen teams, seed 801 | 47.5 / 22.7 | 26 | 48.3 / 24.9 | 59 | not played | |
+
+**Two steps were taken out again,** since a model tester showed that they starve others. Neither showed in the means of the drawn teams.
+
+| step | what it starved | 338cd33d | with it | now |
+| --- | --- | --- | --- | --- |
+| A node's pipes share its bodies by air and price | The worst node of a line of five with uneven links. Equal air alone did that too, which is not traced. | 25.2 | 5.7 | 24.0 |
+| With pipes to half of its neighbours, a node leaves records to pipes for all who are fed | Findings that must cross a slow link of a line. The figures are the picture's. | 44.0 | 26.8 | 47.1 |
+
+Together they were worth six points in the yard and five in the pit. The first needs a floor for each pipe's share, and the second needs to know that some pipe really brings that origin.
+
+**Costs that remain,** on seeds 1 to 8 of that tester's teams: a star that its poses fill has 185 late in place of 118, a line of ten 13 in place of 2, and a line of four behind 2 ms of delay delivers 25 in place of 29.
+Shortly before the last changes, `quarry` delivered 70.0 for 67.4 and `quarry-wifi` 63.8 for 60.2. The three short shifts with `"auto"` had 77.6 / 60.8 against 77.7 / 60.5, and none late.
 
 ## The steps
 These were switches on 338cd33d. Each row adds to those above it. Runs differ by about two points with the order of events.
@@ -36,8 +54,8 @@ The next are means of those two and five drawn teams, on seed 11, where the rows
 Taking the last step of the first table out again, on seeds 2 to 4, cost the yard 6.8 points and the pit 2.0.
 
 **Two of those went too far** for nodes without a fast link. With one limit on all broadcasts, and mission-critical records left to any pipe, the picture of such teams fell by up to 7 points, and that of `quarry` by 3.
-So mission-critical broadcasts still pass the limit, and records are left only to listeners that the node's own pipes lead to. With pipes to half of its neighbours, that is all who are fed.
-Over eight teams on seed 2, own pipes alone gave 48.4 / 31.0, any pipe 48.6 / 31.5, and that rule 49.4 / 32.3, from 46.1 / 24.6. It costs the yard about two points.
+So mission-critical broadcasts still pass the limit, and records are left to pipes only for listeners to whom the node has one. A rule that counted all who are fed, if it has pipes to half of its neighbours, was taken out again.
+Over eight teams on seed 2, own pipes alone gave 48.4 / 31.0, any pipe 48.6 / 31.5, and that rule 49.4 / 32.3, from 46.1 / 24.6.
 
 ## Late records
 Busier pipes made records late at first. Traces showed three causes.
@@ -77,7 +95,7 @@ A budget of 24 quick calls for each node, and a gap only while two or three neig
 | Scouts for a slow neighbour grow rare | 0.4 points, within chance. |
 
 ## What stands in the way
-The yard's time, on seed 11, shortly before the last changes:
+The yard's time, on seed 11, with the two steps that were taken out:
 
 | pipes' bulk | home frames and tries | answers and probes | broadcasts of bulk | back-off | ends of slots | idle bodies |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -12,7 +12,7 @@ pub struct Piping {
     pub is_in_use: bool,
     /// The neighbours whose key records broadcasts leave to pipes, and those whose mission-critical ones they do.
     pub fed: [NodeSet; 2],
-    /// Those of the first that this node's own pipes lead to, if slots are guarded. A broadcast has to win a body too, so what only these
+    /// Those of the first to whom this node has a pipe itself, if slots are guarded. A broadcast has to win a body too, so what only these
     /// lack is left to pipes however short and urgent it is.
     pub piped: NodeSet,
     /// Whether the next broadcast may carry those all the same.

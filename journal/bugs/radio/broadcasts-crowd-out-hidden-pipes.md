@@ -10,4 +10,4 @@
 
 **Cost.** More frames collide, and the slowest thousandth of the poses takes about 40 ms longer.
 
-**Test.** `mission_critical_records_do_not_keep_the_air_from_fast_links`. Its runs had 3.2 Mbit/s on 338cd33d, and it demands 5.
+**Test.** `mission_critical_records_do_not_keep_the_air_from_fast_links`. Its runs had 3.2 Mbit/s on 338cd33d, and have 4.2 now. `findings_cross_the_slow_links_of_a_line_with_pipes` and `cheap_pipes_do_not_starve_the_end_of_a_line` guard against two steps that a model tester found to starve others.

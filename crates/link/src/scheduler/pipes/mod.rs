@@ -102,8 +102,6 @@ pub struct Pipes {
     needs_slot_until: Time,
     /// How many frames may be unanswered, as far as the queue goes.
     window: f64,
-    /// The [place](Pipe::place) of the last burst.
-    place: Time,
     /// When any frame last arrived.
     heard_at: Time,
     /// The frames without bulk that leave at once, and the size to which each is padded.
@@ -145,7 +143,6 @@ impl Pipes {
             trickle_at: now,
             needs_slot_until: Time::ZERO,
             window: 2.0,
-            place: Time::ZERO,
             heard_at: now,
             due: VecDeque::new(),
             poll_at: Time::NEVER,

@@ -179,12 +179,7 @@ impl Pipes {
         let fed =
             |class: usize| candidates.iter().filter(|node| self.news[node.index()].is_fed[class]).collect();
         let own: NodeSet = airs.iter().map(|(node, _)| *node).collect();
-        // Where it has pipes to most, those pass records on to the rest.
-        let piped = match medium.is_guarded {
-            true if own.len() * 2 >= links.neighbours.len() => fed(0),
-            true => fed(0) & own,
-            false => NodeSet::EMPTY,
-        };
+        let piped = if medium.is_guarded { own & fed(0) } else { NodeSet::EMPTY };
         // One flood takes the air of many pipes' frames, so whoever is fed at all gets mission-critical records that way too.
         self.piping = Piping {
             is_in_use: true,

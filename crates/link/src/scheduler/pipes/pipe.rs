@@ -86,8 +86,6 @@ pub struct Pipe {
     pub survey_at: Time,
     pub ask_at: Time,
     pub turn_at: Time,
-    /// Its place among this node's pipes between guarded slots, as in start-time fair queueing. Each burst puts it back by its price.
-    pub place: Time,
 }
 
 struct OpenBurst {

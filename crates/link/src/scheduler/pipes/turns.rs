@@ -94,13 +94,12 @@ impl Pipes {
                 && overdue_at > now
                 && !(asks_first(medium) && pipe.is_waiting())
             {
-                let place = if medium.is_guarded { pipe.place.max(self.place) } else { pipe.turn_at };
                 let frame = self.frame_air(medium, pipe);
                 let (at, air) = fit(pipe.next_at, frame * 3 / 2);
                 let fitting = (air.div_duration_f64(frame) - 0.5) as u32;
                 let is_measured = pipe.is_open && (pipe.samples >= PROBES || pipe.used_at >= pipe.opened_at);
                 if is_measured && (flying + frames <= window || self.is_pipelined(medium, pipe)) {
-                    turns.push((at, place, node, TurnKind::Burst(frames.min(fitting))));
+                    turns.push((at, pipe.turn_at, node, TurnKind::Burst(frames.min(fitting))));
                 } else if !is_measured && !pipe.is_waiting() && flying + 2 <= window {
                     // Frames that come sooner than so many broadcasts could are proof, whatever they have waited.
                     let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
@@ -112,7 +111,7 @@ impl Pipes {
                         () if seems_fast && flying + proof <= self.most_window(medium) => proof,
                         () => 2,
                     };
-                    turns.push((at, place, node, TurnKind::Probe(frames.min(fitting).max(2))));
+                    turns.push((at, pipe.turn_at, node, TurnKind::Probe(frames.min(fitting).max(2))));
                 }
             }
         }
@@ -281,15 +280,12 @@ impl Pipes {
             return Some(Burst { kind: DirectKind::More, origins, delay, air });
         }
         let dearness = self.least_price.map_or(1.0, |least| pipe.price(medium, most).div_duration_f64(least));
-        let dearness = if pipe.is_hungry(medium) { 1.0 } else { dearness.max(1.0) };
-        let patience = dearness.powf(medium.tuning.pipe_power).min(MOST_PATIENCE);
-        if has_bulk && medium.is_guarded {
-            // It gives way to other nodes' pipes by its bid. A body that it has won is not left idle.
-            self.place = self.place.max(pipe.place);
-            pipe.place = self.place + (air * pipe.frames).mul_f64(patience);
-        } else if has_bulk && dearness > DEARER {
+        // Between guarded slots its bid sees to that.
+        if dearness > DEARER && has_bulk && !medium.is_guarded && !pipe.is_hungry(medium) {
             // On a busy channel the cheap pipes' bursts take as long as this one's, and not just their air.
-            let wait = (cost * pipe.frames).max(pipe.last_trip).mul_f64(patience);
+            let wait = (cost * pipe.frames)
+                .max(pipe.last_trip)
+                .mul_f64(dearness.powf(medium.tuning.pipe_power).min(MOST_PATIENCE));
             pipe.next_at = now + wait.min(LONGEST_WAIT);
         }
         let question = pipe.ask(now, medium, cost, pipe.has_backlog());
