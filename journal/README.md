@@ -118,6 +118,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [four-limits](four-limits.md) | Can no design avoid these? | Three outcomes can be avoided, at a price. |
 | [where-the-time-goes](where-the-time-goes.md) | What do 150 teams wait for? | The disk, and then the processors. |
 | [large-team-on-one-host](large-team-on-one-host.md) | Are 128 real nodes in time? | With a fifth of `fleet`'s maps. With all, 32 cores are too few. |
+| [full-host](full-host.md) | What else makes a node cheaper, and are 200 teams in time? | One codegen unit and huge pages for the heap save a twelfth. Not quite. |
 | [disk-turns](disk-turns.md) | Why does a busy host get half of its disk? | The write-back throttle. So the nodes of a run take 64 turns. |
 | [bounded-steps](bounded-steps.md) | What keeps a step of that thread from growing with the data? | Its work is counted, and the simulator has a limit. |
 | [clients](clients.md) | What do clients do beyond gRPC? | Tokens, floors, expiry and reconnection. |

@@ -17,7 +17,7 @@ My wrong guess was that the wait costs only what the API had to do anyway. I did
 The limit is in processor time, so that a busy host does not cut the wait short. It grows with the stall, so a long pause gets time for the calls that have piled up.
 A hang-up can still be missed behind more calls than the node can take in an eighth of its pause.
 
-An idle node of the dev build took 2.9 to 3.2 ms of processor time a second, against 2.5 to 2.8 ms, on a loaded host. The node cannot tell a pause from its own wait, so each wake-up pays.
+An idle node of the dev build took 2.9 to 3.2 ms of processor time a second, against 2.5 to 2.8 ms, on a loaded host. The node cannot tell a pause from its own wait, so each wake-up paid. [Now only those do](full-host.md#each-change-by-itself) at which such a call is open.
 
 ## The release
 

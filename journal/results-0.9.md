@@ -15,7 +15,7 @@
 | | 312300 | 63.5 / 58.0; 63.5 / 57.9 | 0; **44** | 217; 232 | 1.79; 1.85 | 3; 6 |
 | | 312500 | 64.5 / 57.9; 64.4 / 57.9 | 0; 0 | 216; 216 | 1.75; 1.82 | 2; 1 |
 
-A node takes up to 4% more processor time, and 0.6 MB more. Both late runs of the new code were on a quiet host, around second 90, and the writes that they name took 455 and 511 ms. **That is not traced.**
+A node takes up to 4% more processor time, and 0.6 MB more. Both late runs of the new code were on a quiet host, around second 90, and the writes that they name took 455 and 511 ms. [They had no extra syncs to wait for](full-host.md#the-late-runs-near-second-90), and are not traced further.
 388d4765 still has [the slow clocks' design](slow-clocks.md), which was then taken out.
 
 Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kestrel` 90.2 / 80.5 and 90.1 / 80.5, `patchy` 96.0 / 97.2 with both, `tube` 79.4 / 46.6 and 79.5 / 46.5. None was late, and no promise broke.
