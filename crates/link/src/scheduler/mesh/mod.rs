@@ -38,14 +38,17 @@ const USUAL_BYTES: usize = 150;
 const CHANGE: f64 = 1.2;
 /// While a flood is neither found nor ruled out, all bulk begins with this share of the air that floods would leave it.
 const FIRST_SHARE: f64 = 0.3;
-/// That doubles in the first time, and in the second while samples show a flood.
-const DOUBLING_TIMES: [Duration; 2] = [ms(500), ms(2000)];
+/// That doubles in these times: while no record can be late, as a rule, and while samples show a flood.
+const DOUBLING_TIMES: [Duration; 3] = [ms(100), ms(500), ms(2000)];
 /// A boot that is this much older than this one has had the time for that.
 const SENIOR_TIME: Duration = ms(3000);
 /// Bulk fills a frame only up to this many times that share, and on a mesh until its copies take this long. It may always have this many bytes.
 const FIRST_FRAMES: f64 = 3.0;
 const LONGEST_FRAME: Duration = ms(20);
 const LEAST_BYTES: usize = 400;
+/// Links have fallen if copies make the first queue just after a pipe has been lost, or else the second. Pipes' figures are then stale for this long.
+const FALLEN_QUEUES: [Duration; 2] = [ms(80), ms(200)];
+const DOUBTED_TIME: Duration = ms(600);
 /// A finding is told in one frame of so many.
 const TOLD_EVERY: u8 = 4;
 /// Only floods reach strangers. They get this share of the air while nodes meet, and this while any teammate is away.
@@ -66,6 +69,10 @@ pub struct Mesh {
     loss: f64,
     /// What [`FIRST_SHARE`] has grown to.
     first_share: f64,
+    /// Since when frames are fanned out, when the queue was last short, and until when no pipe's figures are believed.
+    fanning_since: Time,
+    clear_at: Time,
+    doubted_until: Time,
     reviewed_at: Time,
     flooded_at: Time,
 }
@@ -82,6 +89,9 @@ impl Mesh {
             loss: 0.0,
             first_share: FIRST_SHARE,
             cost: None,
+            fanning_since: now,
+            clear_at: now,
+            doubted_until: now,
             reviewed_at: now,
             flooded_at: Time::ZERO,
         }
@@ -122,9 +132,31 @@ impl Mesh {
             // Listeners see only a part of the copies that wait.
             medium.pacer.pauses.drain(now, medium.queue(now) * 2);
         }
-        pipes.measured().for_each(|(node, spacing, trip)| self.fanout.note_pipe(now, node, spacing, trip));
+        self.follow_ways(now, medium.queue(now), pipes);
         pipes.follow_mesh(Some(flood), radios, self.fanout.sought(now, links.neighbours));
         self.choose(now, links, flood);
+    }
+
+    /// Takes what `pipes` show of unicast. Copies that make a `queue` take more than that, so it is measured anew.
+    fn follow_ways(&mut self, now: Time, queue: Duration, pipes: &mut Pipes) {
+        pipes.is_among_floods = !self.is_fanning;
+        let was_clear = self.clear_at > self.fanning_since;
+        if queue < budget::QUEUE / 2 {
+            self.clear_at = now;
+        }
+        if !self.is_fanning {
+            self.fanning_since = now;
+        } else if was_clear && queue > FALLEN_QUEUES[usize::from(!pipes.has_lost(now))] {
+            self.fanout.forget();
+            self.doubted_until = now + DOUBTED_TIME;
+        }
+        if now < self.doubted_until {
+            pipes.end_resting();
+        } else {
+            pipes
+                .measured()
+                .for_each(|(node, spacing, trip)| self.fanout.note_pipe(now, node, spacing, trip));
+        }
     }
 
     /// The share of the air for all bulk, while it is not known whether so many `radios` repeat it.
@@ -133,10 +165,13 @@ impl Mesh {
         if !self.flood.is_in_doubt || radios <= 2 {
             return None;
         }
-        let is_held = self.flood.is_suspected();
+        let time = match () {
+            () if !medium.has_writers => DOUBLING_TIMES[0],
+            () if !self.flood.is_suspected() => DOUBLING_TIMES[1],
+            () => DOUBLING_TIMES[2],
+        };
         if medium.is_busy {
-            self.first_share *=
-                elapsed.div_duration_f64(DOUBLING_TIMES[usize::from(is_held)]).min(1.0).exp2();
+            self.first_share *= elapsed.div_duration_f64(time).min(1.0).exp2();
         }
         Some(self.first_share / radios as f64).filter(|share| *share < 1.0)
     }
@@ -273,7 +308,12 @@ impl Mesh {
                 overhead: medium.overhead().max(LEAST_OVERHEAD),
                 rate: rate.times(medium.capacity()),
             };
-            self.flood.note(links, Broadcast { unicast: std::mem::take(&mut self.unicast), ..frame }, once);
+            self.flood.note(
+                links,
+                Broadcast { unicast: std::mem::take(&mut self.unicast), ..frame },
+                once,
+                medium.capacity() < 1.0,
+            );
         }
     }
 }

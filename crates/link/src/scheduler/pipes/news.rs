@@ -125,10 +125,13 @@ impl Pipes {
         self.air *=
             (-(now - std::mem::replace(&mut self.reviewed_at, now)).div_duration_f64(AIR_MEMORY)).exp();
         self.mean_flying += (f64::from(self.flying()) - self.mean_flying) * FLYING_GAIN;
-        self.broadcasts.advance(now, medium);
+        let is_flooded = self.broadcasts.advance(now, medium, links, self.share_of_air());
         // The pacer goes by the gauge, which runs high.
         let charged = medium.charge(links.rate(links.neighbours), medium.intervals.frame_bytes);
         let copies = self.broadcasts.cost().div_duration_f64(charged).max(1.0);
+        if is_flooded {
+            medium.pacer.limit_air(copies.recip());
+        }
         let is_fed = self.feeds.advance(now);
         let has_pipe = self.all().any(|(_, pipe)| pipe.survey_at > Time::ZERO && !pipe.is_outdone)
             || self.feeds.granted_at().is_some_and(|at| now < at + BUSY_TIME);
@@ -224,11 +227,17 @@ impl Pipes {
         if self.feeds.take_loss(now) {
             self.lost_until = now + LOST_TIME;
         }
-        let has_lost = now < self.lost_until || self.news.iter().any(|news| news.has_lost);
+        let has_lost = self.has_lost(now);
         if has_lost {
             self.wary_until = now + WARY_TIME;
         }
-        self.is_wary = now < self.wary_until || self.broadcasts.is_strained();
+        if medium.is_guarded
+            && (links.losses.radio_share() > medium.tuning.pipe_loss || self.broadcasts.is_strained())
+        {
+            self.lossy_until = now + WARY_TIME;
+        }
+        self.is_lossy = now < self.lossy_until;
+        self.is_wary = now < self.wary_until || self.broadcasts.is_strained() || self.is_lossy;
         let idle_time = IDLE_TIMES[usize::from(has_lost && self.search.hurry(now) && !medium.is_guarded)];
         for pipe in &mut self.pipes {
             pipe.take_if(|pipe| {
