@@ -1,7 +1,7 @@
 # A full host, after 0.8.0
 
 The goals: a node takes 0.8 of f13f1fa6's processor time in the plain release build, 200 teams on 32 cores have no late record, a node of `fleet` takes half of its 18% of a core, and the runner's [turns at the disk](disk-turns.md) go.
-**None is met.** The changes here take a node to about 0.92 side by side, and to 0.98 on a full host together with the round's other changes. A node of `fleet` takes 0.88.
+**None is met.** The changes here take a node to about 0.92 side by side. With the round's other changes it takes [0.92 among 150 teams](results-0.9.md#with-the-work-on-speed), and 0.98 among 200. A node of `fleet` takes 0.88.
 
 Runs are of release builds on a virtual machine with 32 AMD EPYC cores, Linux 6.18 and ext4, unless they say "on a shared host". That one had Intel cores, Linux 7.3 and a load of 20 to 50, so its figures only guided the work.
 `kestrel-short` has its declared rate, as in f13f1fa6.
@@ -57,7 +57,7 @@ Each variant had turns of its own at the disk, so all had late records, and abou
 - **Hang-ups.** [The driver let all tasks run first](callers-that-leave.md) after any rest of 20 ms, which is most wake-ups. Now it does so only while a claim, a change of roles, a command or a take is open. The first two changes were not timed apart.
 - **One codegen unit.** The `rille` crate keeps sixteen. Beside a build of f13f1fa6, which took 107 s, the build then took 183 s. It takes less processor time in all, so it should be no slower on a few cores.
 - **The heap.** The trial never trimmed. A trim breaks huge pages up, so the product trims only when 6.5 MB are free. Only the first 4 MB lie on them: with more, the kernel would fill the holes that a trim has made.
-  The runner's nodes had never got the heap's settings at all, since `rille tether` passed them over. So [the first trial](node-cost.md#processor-time) could not show this.
+  The runner's nodes had never got the heap's settings at all, since `rille tether` passed them over.
 - **Fat LTO** makes direct calls of the half that go through the global offset table. It takes eight minutes however many cores there are, so it stays in `dist`.
 - **The code on huge pages** needs a link with an alignment of 2 MiB, and `MADV_COLLAPSE`. On the shared host it gave 0.92, and I took that for the largest step. Linux 6.18 gave the file no huge pages, and a node that gets them is resident with 9 to 12 MB more. a537dc22 took it out.
 
@@ -86,7 +86,7 @@ The other changes of the round may cost some too. The two were not told apart.
 
 ## The late runs near second 90
 
-[Two runs of 150 teams](results-0.9.md) had raised the suspicion of extra syncs at a seal, a removal or a start. Under `strace`, one team on seed 312300 made about 11,400 syncs on its commit threads in 120 s, with either f13f1fa6 or 338cd33d.
+[Two runs of 150 teams](results-0.9.md) had raised the suspicion of extra syncs at a seal, a removal or a start. Under `strace`, one team on seed 312300 made 13,218 syncs in 120 s with f13f1fa6, and 13,158 with 338cd33d.
 No segment was sealed or removed, and a start has the same three syncs in both. So there are no extra syncs in that team.
 With 200 teams, writes of 430 to 470 ms are common among the late records, and most had waited for cores. I take the two runs for such a peak of demand, which is not shown.
 
@@ -119,5 +119,5 @@ The nodes still wait for cores, and so would take more than is shown.
 - Those that are left each cost something. Fat LTO (0.96) costs minutes of each build, a profile (0.77) a second build, and [gathering frames](gathering.md) (0.85) some of Kestrel's picture.
 - A commit makes about 15 system calls, three of which walk a path. They are the guards against restores, and calls on files take 5% of a node. I left them alone.
 - With 200 teams, three cores of 32 are idle. A second in which the host withholds one or two makes records late.
-- In `fleet`, the simulator alone needs about 7% of a core for a node, without a kernel or an API. Bulk has over half of that: surveys, mixes, the spans of who has what, and reading the log to undo a mix.
+- In `fleet`, the simulator alone needs 7 to 9% of a core of the shared host for a node, without a kernel or an API. Bulk has over half of that: surveys, mixes, the spans of who has what, and reading the log to undo a mix.
   Each poll also still looks at all 127 teammates twice, in `Medium::advance` and `Links::usual`, which is about 5%.

@@ -20,6 +20,18 @@ A node takes up to 4% more processor time, and 0.6 MB more. Both late runs of th
 
 Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kestrel` 90.2 / 80.5 and 90.1 / 80.5, `patchy` 96.0 / 97.2 with both, `tube` 79.4 / 46.6 and 79.5 / 46.5. None was late, and no promise broke.
 
+### With the work on speed
+
+The same, with f13f1fa6 and then 5c030ed7. Both have the scenario of f13f1fa6, whose rate is declared.
+
+| seed | shares | late, of 1.8 million | urgent p99; the slowest, ms | claims' p99, s | a node, % of a core | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 440000 | 63.6 / 56.8; 64.2 / 57.5 | **1,472**; 0 | 295, 75,726; 217, 378 | 1.45; 0.96 | 1.91; 1.71 | 125; 4 |
+| 440300 | 65.1 / 59.6; 65.0 / 59.7 | **12**; 0 | 222, 550; 220, 388 | 0.97; 1.08 | 1.89; 1.79 | 17; 32 |
+| 440600 | 64.0 / 58.6; 64.1 / 58.7 | **158**; 0 | 228, 711; 218, 426 | 1.05; 1.13 | 1.88; 1.74 | 31; 5 |
+
+A node takes 0.92 of the processor time, and 1.2 MB more. The new code had the quieter host in two of the pairs. [200 teams and `fleet`](full-host.md) still have late records.
+
 ## Worse than 0.8.0
 
 The named bugs have since been mended: see [rounds-wait-for-room.md](rounds-wait-for-room.md) and [the test's correction](test-corrections.md#a-first-log-that-is-shown-a-made-up-floor).
