@@ -15,10 +15,22 @@
 | | 312300 | 63.5 / 58.0; 63.5 / 57.9 | 0; **44** | 217; 232 | 1.79; 1.85 | 3; 6 |
 | | 312500 | 64.5 / 57.9; 64.4 / 57.9 | 0; 0 | 216; 216 | 1.75; 1.82 | 2; 1 |
 
-A node takes up to 4% more processor time, and 0.6 MB more. Both late runs of the new code were on a quiet host, around second 90, and the writes that they name took 455 and 511 ms. **That is not traced.**
+A node takes up to 4% more processor time, and 0.6 MB more. Both late runs of the new code were on a quiet host, around second 90, and the writes that they name took 455 and 511 ms. [They had no extra syncs to wait for](full-host.md#the-late-runs-near-second-90), and are not traced further.
 388d4765 still has [the slow clocks' design](slow-clocks.md), which was then taken out.
 
 Whole shifts in the simulator, on seed 311001, with f13f1fa6 and 388d4765: `kestrel` 90.2 / 80.5 and 90.1 / 80.5, `patchy` 96.0 / 97.2 with both, `tube` 79.4 / 46.6 and 79.5 / 46.5. None was late, and no promise broke.
+
+### With the work on speed
+
+The same, with f13f1fa6 and then 5c030ed7. Both have the scenario of f13f1fa6, whose rate is declared.
+
+| seed | shares | late, of 1.8 million | urgent p99; the slowest, ms | claims' p99, s | a node, % of a core | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 440000 | 63.6 / 56.8; 64.2 / 57.5 | **1,472**; 0 | 295, 75,726; 217, 378 | 1.45; 0.96 | 1.91; 1.71 | 125; 4 |
+| 440300 | 65.1 / 59.6; 65.0 / 59.7 | **12**; 0 | 222, 550; 220, 388 | 0.97; 1.08 | 1.89; 1.79 | 17; 32 |
+| 440600 | 64.0 / 58.6; 64.1 / 58.7 | **158**; 0 | 228, 711; 218, 426 | 1.05; 1.13 | 1.88; 1.74 | 31; 5 |
+
+A node takes 0.92 of the processor time, and 1.2 MB more. The new code had the quieter host in two of the pairs. [200 teams and `fleet`](full-host.md) still have late records.
 
 ## Worse than 0.8.0
 
