@@ -144,14 +144,26 @@ fn a_short_pause_does_not_raise_a_slow_rate() {
     }
 }
 
-#[test]
-fn a_slow_radio_that_becomes_fast_is_used_behind_jitter() {
+/// The goodput of a team whose radio of 500 kbit/s becomes six times as fast.
+fn goodput_after_rise(seeds: u64) -> f64 {
     let body = r#"duration = "30s"
         radio = { rate_bps = 500_000, declared = false, loss = 0.03, access = "carrier-sense", jitter = "1ms" }
         topology = [{ at = "11s", rate_bps = 3_000_000 }]"#;
+    play_seeds(seeds, ["abcde"; 2], "500ms", body).1
+}
+
+#[test]
+fn a_slow_radio_that_becomes_fast_is_used_behind_jitter() {
     // 500 kbit/s could bring four listeners no more than 2.
-    let (_, goodput) = play_seeds(16, ["abcde"; 2], "500ms", body);
+    let goodput = goodput_after_rise(16);
     assert!(goodput > 2e6, "{goodput}");
+}
+
+#[test]
+#[should_panic(expected = "delivers less")]
+fn a_slow_radio_that_becomes_fast_is_soon_used_in_full() {
+    let goodput = goodput_after_rise(4);
+    assert!(goodput > 2.5e6, "it delivers less: {goodput}");
 }
 
 #[test]
