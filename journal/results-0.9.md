@@ -63,3 +63,29 @@ The named bugs have since been mended: see [rounds-wait-for-room.md](rounds-wait
 - An observer behind a relay got neither four pruned records nor their gap within 37 s. One value's expiry was 1.8 s too long. A node whose log injected device errors had made unreadable lacked confirmed alerts.
 - A lone voter's doubt can last until an absent member returns. Without a journal, two power cuts damaged a checkpoint and a segment while another program wrote.
 - Refilling a wiped holder of 4,000 names once took 42 s, where 0.8.0 took 8 s. No test covers `drop_bloated_copy`.
+
+## The hard cases
+
+Simulated, on seeds 451001 to 451003, which nobody had tuned to. Cells are mean shares, and each run's late deliveries. The short shifts use `"auto"` on both sides.
+
+| work | f13f1fa6 | 47f7f77a | goal | met |
+| --- | --- | --- | --- | --- |
+| `kestrel-short`, fsync of 5 ms | 74.5 / 66.9; 0, 0, 0 | 74.5 / 68.2; 0, 0, 0 | No loss | Yes |
+| At 150 ms | 67.8 / 46.5; 66, 27, 28 | 74.4 / 68.7; **13, 0, 1** | As at 5 ms; none late | The shares |
+| At 300 ms | 67.8 / 47.0; 14,234, 15,235, 19,269 | 73.5 / 67.4; 433, 234, 326 | Within a point; no pose late | The shares |
+| `patchy-short` at 300 ms | 74.9 / 49.6; 14,216, 15,337, 14,856 | 86.4 / 84.7; 211, 193, 169 | The same | Poses are late |
+| `air-flooded-mesh` | 31.7 / 5.6; 203, 107, 251 | 66.7 / 64.9; 0, **13**, 0 | 60 / 50; none late | The shares |
+| `air-hidden-yard` | 49.8 / 14.4; 0, 0, 0 | 51.3 / 20.2; 0, 0, 0 | 31 delivered | No |
+| `air-faint-pit` | 36.6 / 18.1; 3, 3, 0 | 42.9 / 26.0; 2, 1, 2 | 30; a tenth as many late | No |
+| `crowd` | 60.9 / 39.6; 0, 0, 1 | 63.3 / 45.2; **1, 1, 2** | 44; none late | The share |
+| `all-total-32` | 74.8 / 74.1; 0, 1, 0 | 77.7 / 82.3; 0, 0, 0 | 82 | Yes |
+
+`crowd` has more late records than before on these seeds, and fewer on 801 to 803. The 14 at 150 ms are not traced. What stands in the way is in [unsaved-values](unsaved-values.md), [floods](floods.md), [hidden-pipes](hidden-pipes.md),
+[auto-evidence](auto-evidence.md) and [full-host](full-host.md). The scenarios in `cases/` are a model tester's, on which the new code is worse than f13f1fa6. Each has a row in the known issues.
+
+**Checks of the work on speed.** The swarm played 270 new seeds of nine foci on 47f7f77a. Four were late, and none had another violation. A record check played 221 teams on real processes, from ba5525c8 to a28c0154, a third of them with slow fsyncs.
+It found [one bug](bugs/log/write-error-at-new-segment-keeps-node-down.md). The last mends of the scheduler came after it, and had about twenty minutes of a tester.
+
+**Not traced there.** On seeds 431019 and 430194 a wait said "lost" after "received", behind two or three disk faults. On 430192 an open subscription never got a wanted value that replays gave, while its writer was away.
+430057, 430064 and 430186 ended out of step or behind, and one run of 31 with `--from-now` failed. In 7 of 35 runs a node stayed down while another program kept filling its disk, as 0.8.0 does.
+An overloaded run of 200 teams had 44 `service` violations that nobody read.

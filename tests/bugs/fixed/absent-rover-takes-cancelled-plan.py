@@ -18,6 +18,9 @@ lander, rover, mule = team.start()
 for content in (b"good", b"wrong"):
     sent = lander.json("send", "file", made("plan", content))
 need(lambda: [file["state"] for file in rover.transfers()] == ["whole"] * 2, 90, "the plans did not arrive")
+need(
+    lambda: [file["state"] for file in lander.transfers()] == ["delivered"] * 2, 90, "the lander did not hear"
+)
 team.groups([lander, mule])
 time.sleep(1)
 assert lander.call("transfers", "--cancel", "file", "plan", "--id", sent["id"]).returncode == 0

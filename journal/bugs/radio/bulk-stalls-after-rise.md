@@ -1,0 +1,9 @@
+# After a rise of the rate, a stream to one listener nearly stops
+
+Model-written. In 0.8.0 too.
+
+**How it showed.** Four nodes on real UDP with backlogs, on `"auto"`. The radio rises from 500 kbit/s to 3 Mbit/s. Some stream then brings one listener one record in 20 s,
+where about 70 are usual: in three runs of three on 931c040a, and two of two on 0.8.0. After up to 50 s they come in a burst. Nothing is lost.
+With 3 Mbit/s declared it passes (82 and 84 records). On a steady 3 Mbit/s and `"auto"` it showed in 2 of 10 runs on 931c040a, and in none of 9 on 0.8.0.
+
+**Cause.** Not traced. Unicast flows just before, so pipes may leave that listener with holes that broadcasts then repair slowly.
