@@ -1069,10 +1069,10 @@ So any change in the order of events failed it about once in 15. That case now p
 ## A rover that left before it had said so
 
 The set-up of `absent-rover-takes-cancelled-plan` failed once on 47f7f77a, and in one of 28 further runs. The rover was cut off as soon as it had both plans, which can be before the lander has heard of that.
-The good plan then rightly stays `sending`, and the script waited for every file to be `delivered`. It now first waits until the lander has heard. The verdict is the same, and 338cd33d still fails it.
+The good plan then rightly stays `sending`, and the script waited for every file to be `delivered`. It now first waits until the lander has heard. The verdict is the same, and 338cd33d still fails it. A second model read it, and found it as strict.
 
 ## Limits of new tests that were lowered
 
 These were written with their changes, and eased before any was released. `a_slow_radio_that_becomes_fast_is_used_behind_jitter` keeps its first limit in a second test, which is expected to fail.
-The new test of a yard with hidden nodes went from 5 to 3.7 Mbit/s when two steps were taken out; the old code has 3.2. The tests of shapers allow 8 late records of 2,700, which is a known issue.
+The new test of a yard with hidden nodes went from 5 to 3.7 Mbit/s when two steps were taken out; the old code has 3.2. The tests of shapers allow 8 late records of 2,700, which is a known issue. That of the returning rover allows a dip to 650 kbit/s, and that of a pause 170 kbit/s for 151.
 `power-cut-after-new-checkpoint-loses-records-without-journal` gained a limit on `e2fsck`'s refusals, first none and then one cut in twenty. A second model holds that two in a run would do.
