@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rille_log::HeldBlocks;
 
 use crate::state::make_directory;
 
@@ -47,6 +48,7 @@ pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
 /// Does what it can. The older slot goes first, so that its bytes cannot come back.
 pub fn remove(path: &Path) {
     for (_, path) in by_age(path) {
+        let _held = HeldBlocks::of(&path);
         let _ = fs::remove_file(path);
     }
 }

@@ -4,16 +4,15 @@
 //! message. A run appends only to segments that it has made, and never after a failure, so only a segment's end can be torn.
 
 use std::collections::VecDeque;
-use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use rille_log::HeldBlocks;
+use rille_log::{Disk, FsDisk, HeldBlocks};
 
 use crate::positions::Position;
-use crate::state::make_directory;
 
 /// A segment ends once it has this much.
 pub const SEGMENT_BYTES: usize = 8 << 20;
@@ -30,7 +29,8 @@ pub struct Spooled {
 /// Its calls block.
 pub struct Spool {
     directory: PathBuf,
-    lock: Option<File>,
+    /// Holds the lock.
+    disk: Option<FsDisk>,
     segments: VecDeque<Segment>,
     may_append: bool,
 }
@@ -43,7 +43,7 @@ struct Segment {
 
 impl Spool {
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, lock: None, segments: VecDeque::new(), may_append: false }
+        Self { directory, disk: None, segments: VecDeque::new(), may_append: false }
     }
 
     pub fn directory(&self) -> &Path {
@@ -52,14 +52,11 @@ impl Spool {
 
     /// Says whether it is this bridge's now, and not another's.
     pub fn try_lock(&mut self) -> Result<bool> {
-        if self.lock.is_none() || !self.directory.exists() {
-            make_directory(&self.directory)?;
-            let directory = File::open(&self.directory)?;
-            match directory.try_lock() {
-                Err(TryLockError::WouldBlock) => return Ok(false),
-                outcome => outcome?,
-            }
-            self.lock = Some(directory);
+        if self.disk.is_none() || !self.directory.exists() {
+            self.disk = match FsDisk::open(&self.directory) {
+                Err(error) if error.kind() == ErrorKind::ResourceBusy => return Ok(false),
+                disk => Some(disk?),
+            };
         }
         Ok(true)
     }
@@ -86,13 +83,13 @@ impl Spool {
     /// Returns once the messages are fsynced. Their turns must rise.
     pub fn append(&mut self, messages: &[Spooled]) -> Result<()> {
         let (Some(first), Some(last)) = (messages.first(), messages.last()) else { return Ok(()) };
-        ensure!(self.try_lock()?, "another bridge has it");
+        let is_locked = self.try_lock()?;
+        let disk = self.disk.as_ref().filter(|_| is_locked).context("another bridge has it")?;
         let frames = encode(messages)?;
         let total = self.segments.iter().map(|it| it.bytes).sum::<usize>() + frames.len();
         ensure!(total <= MAX_BYTES, "it may have {} MiB", MAX_BYTES >> 20);
         // The node may well need the same disk to take them.
-        let disk = rustix::fs::statvfs(&self.directory)?;
-        ensure!((total + frames.len()) as u64 <= disk.f_bavail * disk.f_frsize, "the disk is nearly full");
+        ensure!((total + frames.len()) as u64 <= disk.free_space()?, "the disk is nearly full");
         let is_new = !std::mem::take(&mut self.may_append)
             || self.segments.back().is_none_or(|it| it.bytes >= SEGMENT_BYTES);
         if is_new {
@@ -101,17 +98,14 @@ impl Spool {
             self.segments.push_back(Segment { first: first.turn, last: last.turn, bytes: 0 });
         }
         let segment = self.segments.back_mut().expect("there is one by now");
+        let (name, start) = (segment.first.to_string(), segment.bytes as u64);
         (segment.last, segment.bytes) = (last.turn, segment.bytes + frames.len());
-        let name = segment.first;
-        let mut file = if is_new {
-            File::create(self.path(name))?
-        } else {
-            OpenOptions::new().append(true).open(self.path(name))?
-        };
-        file.write_all(&frames)?;
-        file.sync_data()?;
+        let file = if is_new { disk.create(&name)? } else { disk.open(&name)? };
+        file.prepare_append(start..segment.bytes as u64)?;
+        file.write_at(start, &frames)?;
+        file.sync()?;
         if is_new {
-            File::open(&self.directory)?.sync_all()?;
+            disk.sync_names()?;
         }
         self.may_append = true;
         Ok(())

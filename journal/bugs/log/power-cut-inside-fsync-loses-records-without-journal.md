@@ -33,6 +33,6 @@ The earlier scripts freeze the node before each cut, so none falls inside a syst
 
 **Not chosen.** `step` needs no more syncs, but keeps the length ahead of the filler. A sealed segment must never be shortened, so each would end in zeros, which count as damage.
 
-**Left.** A checkpoint can lose its last extent so, and has a twin. The bridge's spool is appended to in the plain way, and has a row in the known issues.
+**Left.** A checkpoint can lose its last extent so, and has a twin. [The bridge's spool](../bridge/power-cut-loses-spooled-messages-without-journal.md) has the same cure.
 
 **Test.** `tests/bugs/fixed/power-cut-inside-fsync-loses-records-without-journal.py`. The simulated disk has no extents.
