@@ -1076,3 +1076,11 @@ The good plan then rightly stays `sending`, and the script waited for every file
 These were written with their changes, and eased before any was released. `a_slow_radio_that_becomes_fast_is_used_behind_jitter` keeps its first limit in a second test, which is expected to fail.
 The new test of a yard with hidden nodes went from 5 to 3.7 Mbit/s when two steps were taken out; the old code has 3.2. The tests of shapers allow 8 late records of 2,700, which is a known issue. That of the returning rover allows a dip to 650 kbit/s, and that of a pause 170 kbit/s for 151.
 `power-cut-after-new-checkpoint-loses-records-without-journal` gained a limit on `e2fsck`'s refusals, first none and then one cut in twenty. A second model holds that two in a run would do.
+
+## Waits for a pruned record after a disk fault
+
+`a_record_stays_replicated_when_its_only_keeper_loses_its_disk_after_both_have_pruned_it` demanded "lost" from a wait for a node that had received the record and then lost its disk.
+That is [the wrong answer](bugs/waits/pruned-record-is-called-lost.md). It now demands "unknown", and has a further write, after which the wait for any node must still say "replicated".
+
+Four tests added their newcomer on a blank disk, which its node cannot tell from a lost one. They now give it a first log, as the daemon does, and demand "lost" as before.
+They are the three whose names begin with `a_newcomer_`, in `acknowledgements.rs`, `waits.rs` and `upgrades.rs`, and `a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place`.

@@ -81,7 +81,7 @@ pub const SKIPPED: u8 = b'@';
 pub const RECIPIENTS: u8 = b'o';
 /// Run number: how much of it this node held when it became a [carrier](super::runs::carry). Alone: its last role.
 pub const KEPT: u8 = b'y';
-/// Run number: the end and the start of the bytes that are [known to be replicated](super::Store::known_replicated).
+/// Run number: the end and the start of the bytes that are [known to be replicated](super::Store::was_replicated).
 pub const REPLICATED: u8 = b'P';
 /// A roster's number, and the demoted nodes that have [handed over](super::Store::handed_over) under it.
 pub const HANDOVERS: u8 = b')';

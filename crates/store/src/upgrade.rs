@@ -62,18 +62,17 @@ impl Store {
     pub(super) fn upgrade_skips(&mut self, no: RunNo) {
         let key = table::key(table::GIVEN_UP, &no.to_be_bytes());
         let (_, skipped): (GivenUp, Range<u64>) = table::load_extended(&self.log, &key).unwrap_or_default();
-        let (untaken_key, mut known) = ([key, vec![2]].concat(), self.known_replicated(no));
+        let untaken_key = [key, vec![2]].concat();
+        let mut known = self.known_replicated(no).last().cloned().unwrap_or_default();
         let taken: u64 = table::load(&self.log, &untaken_key).unwrap_or(0);
         self.log.delete(&untaken_key);
         if !self.is_ordered(no) {
             self.note_skipped(no, skipped.end);
-            known.from = known.from.max(skipped.end).min(known.to);
-        } else if taken >= known.from {
-            (known.from, known.to) = (0, known.to.max(taken));
+            known.start = known.start.max(skipped.end);
+        } else if taken >= known.start {
+            known = 0..known.end.max(taken);
         }
-        if known != self.known_replicated(no) {
-            self.save_replicated(no, known);
-        }
+        self.save_replicated(no, &Some(known).into_iter().filter(|bytes| !bytes.is_empty()).collect());
     }
 
     fn upgrade_from_format_2(&mut self) {

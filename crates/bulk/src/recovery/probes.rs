@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use rille_store::{Section, Store};
+use rille_store::{Section, Stage, Store};
 use rille_types::{BootId, NodeId, NodeSet, Time, TypeId};
 use rille_wire::{Draft, Item, Probe, RecordId, Subject};
 
@@ -257,7 +257,11 @@ impl Bulk {
             None if probe.nodes.contains(me) && (probe.is_to_guest || !cx.store.is_guest()) => {
                 if let answer @ Some(_) = holds(cx, &probe) {
                     let following = following(cx.store, &probe).filter(|_| answer == Some(true));
-                    self.send_answer(cx, Probe { answer, following, ..probe }, life);
+                    let never_had = answer == Some(false)
+                        && matches!(probe.subject, Subject::Record { .. })
+                        && cx.store.incarnation() == 0
+                        && !matches!(cx.store.hold_stage(), Some(Stage::NewLog | Stage::Behind));
+                    self.send_answer(cx, Probe { answer, following, never_had, ..probe }, life);
                 }
             }
             _ if probe.is_living() && !may_be_on_way(cx, &probe, from) => {}

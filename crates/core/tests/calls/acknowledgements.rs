@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rille_core::{Notice, Receipt};
+use rille_core::{Node, Notice, Receipt};
 use rille_log::{Log, SimDisk};
 use rille_types::{NodeId, NodeSet};
 
@@ -24,6 +24,15 @@ pub fn entries(log: &Log, tags: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
     tagged.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
 }
 
+/// Adds a node with a first log. A blank disk would look like a lost one.
+pub fn add_newcomer(team: &mut Script) {
+    let (mut grown, disk, place) = (team.team.clone(), SimDisk::new(9), team.nodes.len());
+    grown.nodes.push(format!("n{place}"));
+    grown.newcomers += 1;
+    Node::format_newcomer(&grown, NodeId(place as u8), Arc::new(disk.clone())).unwrap();
+    team.add_node(disk);
+}
+
 /// Restarts the team with one recipient for its `all` type.
 fn address(team: &mut Script, to: u8) {
     team.team.types[ALL.index()].to = Some(NodeSet::of(NodeId(to)));
@@ -36,7 +45,7 @@ fn beside_a_newcomer() -> (Script, [Receipt; 2]) {
     let pruned = team.write(0, ALL, "", &[1; 500_000]);
     team.run(5);
     (0..2).for_each(|node| team.prune(node));
-    team.add_node(SimDisk::new(9));
+    add_newcomer(&mut team);
     (0..2).for_each(|node| team.restart(node));
     team.group(&[1, 2]);
     team.run(10);
@@ -89,13 +98,43 @@ fn a_record_stays_replicated_when_its_only_keeper_loses_its_disk_after_both_have
     (0..2).for_each(|node| team.prune(node));
     team.replace_disk(1, SimDisk::new(9));
     team.run(45);
+    // The new disk vouches for a stretch of its own.
+    team.write(0, ALL, "", b"later");
+    team.run(45);
     team.restart(0);
-    assert_eq!(team.history(1, ALL), [None]);
+    assert_eq!(team.history(1, ALL), [None, Some(b"later".to_vec())]);
     let any = team.nodes[0].wait_replicated(team.now, receipt.clone()).unwrap();
     team.run(5);
     let named = team.nodes[0].wait_received(team.now, receipt, NodeId(1)).unwrap();
     team.run(5);
-    assert_eq!(team.answers(0), [Notice::Replicated(any), Notice::Expired(named)]);
+    assert_eq!(team.answers(0), [Notice::Replicated(any), Notice::Unconfirmed(named)]);
+}
+
+#[test]
+fn a_value_that_a_later_disk_has_replaced_is_not_lost_when_a_restore_brings_it_back() {
+    for (is_deleted, is_remembered) in [(false, true), (true, true), (false, false)] {
+        let mut team = Script::new(3, None);
+        team.run(5);
+        let first = team.write(0, LATEST, "key", b"first");
+        team.run(if is_remembered { 45 } else { 1 });
+        let backup = team.disks[0].snapshot();
+        team.wall_ms += 60_000;
+        team.replace_disk(0, SimDisk::new(9));
+        team.run(20);
+        match is_deleted {
+            true => drop(crate::deletion::delete(&mut team, 0, "key")),
+            false => drop(team.write(0, LATEST, "key", b"second")),
+        }
+        team.run(5);
+        team.replace_disk(0, backup);
+        team.run(20);
+        let any = team.nodes[0].wait_replicated(team.now, first.clone()).unwrap();
+        team.run(10);
+        let named = team.nodes[0].wait_received(team.now, first, NodeId(1)).unwrap();
+        team.run(10);
+        let answer = if is_remembered { Notice::Replicated } else { Notice::Unconfirmed };
+        assert_eq!(team.answers(0), [any, named].map(answer));
+    }
 }
 
 #[test]

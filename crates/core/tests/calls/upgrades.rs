@@ -172,7 +172,7 @@ fn a_newcomer_has_not_received_what_it_skipped_before_the_upgrade() {
         team.fill(0);
         team.run(5);
     }
-    team.add_node(SimDisk::new(9));
+    crate::acknowledgements::add_newcomer(&mut team);
     (0..2).for_each(|node| team.restart(node));
     let kept = team.write(0, ALL, "", b"in its time");
     team.run(30);

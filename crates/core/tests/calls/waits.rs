@@ -127,7 +127,7 @@ fn a_newcomer_has_not_received_what_was_pruned_before_it_came() {
         team.fill(0);
         team.run(5);
     }
-    team.add_node(SimDisk::new(9));
+    crate::acknowledgements::add_newcomer(&mut team);
     (0..2).for_each(|node| team.restart(node));
     let kept = team.write(0, ALL, "", b"in its time");
     let [pruned, kept] =
@@ -159,7 +159,7 @@ fn a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place()
         team.run(10);
         // Only an observer skips what an absent teammate holds.
         team.team.roles.set(NodeId(3), rille_types::Role::Observer);
-        team.add_node(SimDisk::new(9));
+        crate::acknowledgements::add_newcomer(&mut team);
         (0..3).for_each(|node| team.restart(node));
         team.group(&[1, 3]);
         team.run(45);

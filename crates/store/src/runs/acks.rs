@@ -10,7 +10,9 @@
 //! the two ends has the older roster.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use rangemap::RangeSet;
 use rille_log::RunNo;
 use rille_types::{NodeId, NodeSet};
 use rille_wire::{Ack, Custody, RunName};
@@ -21,6 +23,9 @@ use crate::{Run, Store, table};
 /// The last fields have the nodes that spoke as guests, and each node's custody.
 type Saved = (Vec<u64>, Setbacks, Vec<(u64, bool)>, Option<NodeSet>, Vec<Option<Custody>>);
 pub(super) type Setbacks = BTreeMap<NodeId, u64>;
+
+/// How many stretches of an own `all` run are remembered as replicated. Each begins behind a gap that all keepers have.
+const MOST_STRETCHES: usize = 16;
 
 impl Run {
     pub fn ack(&self, node: NodeId) -> Ack {
@@ -217,18 +222,36 @@ impl Store {
         self.repeat_run(no);
     }
 
-    /// The latest unbroken stretch of an own run that keepers have vouched for. It outlasts their disks and their roles.
-    pub fn known_replicated(&self, no: RunNo) -> Ack {
+    /// The latest unbroken stretches of an own run that keepers have vouched for. They outlast their disks and their roles.
+    pub(crate) fn known_replicated(&self, no: RunNo) -> RangeSet<u64> {
         let key = table::key(table::REPLICATED, &no.to_be_bytes());
-        let (to, from) = table::load_extended(&self.log, &key).unwrap_or_default();
-        Ack { from, to, is_rooted: true, ..Ack::default() }
+        let read = |it: &mut table::Fields| Some((it.take()?, it.take_later()?, it.take_later()?));
+        let (to, from, earlier): (u64, u64, Vec<Range<u64>>) =
+            table::load_with(&self.log, &key, read).unwrap_or_default();
+        earlier.into_iter().chain(Some(from..to)).filter(|bytes| !bytes.is_empty()).collect()
     }
 
-    pub(crate) fn save_replicated(&mut self, no: RunNo, Ack { from, to, .. }: Ack) {
-        table::save(&mut self.log, &table::key(table::REPLICATED, &no.to_be_bytes()), &(to, from));
+    /// Whether the own record that ends at `end` lies within one of those.
+    pub fn was_replicated(&mut self, no: RunNo, end: u64) -> bool {
+        let from = self.known_replicated(no).get(&(end - 1)).map(|bytes| bytes.start);
+        from.is_some_and(|from| self.needs_nothing_before(no, end, from))
     }
 
-    fn note_replicated(&mut self, no: RunNo) {
+    /// Saves the last of them, if that is a change.
+    pub(crate) fn save_replicated(&mut self, no: RunNo, stretches: &RangeSet<u64>) {
+        // Waits for a `latest` value go by its successors, and each skipped one begins a stretch.
+        let most = if self.is_ordered(no) { MOST_STRETCHES } else { 1 };
+        let kept = Vec::from_iter(stretches.iter().rev().take(most).cloned());
+        if kept.iter().eq(self.known_replicated(no).iter().rev()) {
+            return;
+        }
+        let (last, earlier) = kept.split_first().unwrap_or((&(0..0), &[]));
+        let key = table::key(table::REPLICATED, &no.to_be_bytes());
+        table::save(&mut self.log, &key, &(last.end, last.start, earlier));
+    }
+
+    /// It is also done before any pruning, so that no crash forgets why a record could go.
+    pub(super) fn note_replicated(&mut self, no: RunNo) {
         // Only the boot that writes a value is sure to know of its successors.
         let first = match self.is_ordered(no) {
             true if self[no].name.origin == self.me => 0,
@@ -236,13 +259,9 @@ impl Store {
             _ => return,
         };
         let acks = self.keepers(no).iter().map(|node| self[no].ack(node));
-        let mut stretches: rangemap::RangeSet<u64> =
-            acks.map(|ack| ack.from.max(first)..ack.to).filter(|bytes| !bytes.is_empty()).collect();
-        let known = self.known_replicated(no);
-        stretches.extend(Some(known.from..known.to).filter(|bytes| !bytes.is_empty()));
-        if let Some(last) = stretches.last().filter(|last| **last != (known.from..known.to)) {
-            self.save_replicated(no, Ack { from: last.start, to: last.end, ..known });
-        }
+        let mut stretches = self.known_replicated(no);
+        stretches.extend(acks.map(|ack| ack.from.max(first)..ack.to).filter(|bytes| !bytes.is_empty()));
+        self.save_replicated(no, &stretches);
     }
 
     /// The prefix of a run that every keeper has acknowledged.

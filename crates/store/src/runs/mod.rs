@@ -254,6 +254,7 @@ impl Store {
     /// Drops the bytes of a run before `end`.
     pub(super) fn prune_until(&mut self, no: RunNo, end: u64) {
         self.note_observed(no);
+        self.note_replicated(no);
         self.log.discard(no, 0..end);
         self.runs.get_mut(no).pruned = end;
         if self[no].recalled_from.is_some() {

@@ -85,6 +85,7 @@ impl Urgent {
             answer: None,
             is_to_guest: false,
             following: None,
+            never_had: false,
         })
     }
 

@@ -18,6 +18,8 @@ const ANSWERED: u8 = 1;
 const HOLDS: u8 = 2;
 const VALUE: u8 = 4;
 const TOMBSTONE: u8 = 8;
+/// Only about an `all` record.
+const NEVER_HAD: u8 = TOMBSTONE;
 const HASHED: u8 = 16;
 const FOLLOWING: u8 = 32;
 const LIVING: u8 = 64;
@@ -39,6 +41,10 @@ pub struct Probe {
     /// their waits a question each, so it need not be saved.
     #[serde(skip)]
     pub following: Option<(BootId, Range<u64>)>,
+    /// With a no about an `all` record: the node has had no disk fault, so it has never had the record. A carrier that restarts
+    /// forgets this, which only leaves the origin in doubt.
+    #[serde(skip)]
+    pub never_had: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,7 +112,7 @@ impl Probe {
     pub(super) fn encode(&self, life_ticks: u64, out: &mut Vec<u8>) {
         let answer = self.answer.map_or(0, |holds| ANSWERED + HOLDS * u8::from(holds));
         let subject = match &self.subject {
-            Subject::Record { .. } => 0,
+            Subject::Record { .. } => NEVER_HAD * u8::from(self.never_had),
             Subject::Value { key, is_tombstone, .. } => {
                 VALUE + TOMBSTONE * u8::from(*is_tombstone) + key.flags()
             }
@@ -162,6 +168,7 @@ impl Probe {
                 origin,
                 nodes,
                 kind,
+                never_had: has(NEVER_HAD) && matches!(subject, Subject::Record { .. }),
                 subject,
                 answer: has(ANSWERED).then_some(has(HOLDS)),
                 is_to_guest: has(TO_GUEST),
@@ -187,7 +194,7 @@ mod tests {
         let living =
             Subject::Living { boot: BootId::from_u64(7), key: ShortKey::of("pose"), number: 1 << 62 };
         let subjects = [record, value("tile", true), value(&"€".repeat(85), false), living];
-        for (subject, answer) in subjects.into_iter().zip([None, Some(false), Some(true), None]) {
+        for (subject, answer) in subjects.into_iter().zip([Some(false), None, Some(true), None]) {
             let probe = Probe {
                 origin: NodeId(127),
                 nodes: NodeSet::from_bits(5),
@@ -196,6 +203,7 @@ mod tests {
                 answer,
                 is_to_guest: answer.is_none(),
                 following: (answer == Some(true)).then_some((BootId::from_u64(9), 300..900)),
+                never_had: answer == Some(false),
             };
             let mut out = Vec::new();
             probe.encode(600, &mut out);

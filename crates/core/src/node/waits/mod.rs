@@ -2,6 +2,8 @@
 //!
 //! Invariant: a wait ends true only if its record lies within a node's [acknowledgement](rille_wire::Ack), or if that node
 //! says that it has the record. A node that is past the record without vouching for it is asked.
+//!
+//! Invariant: a gap on a disk that has had a fault makes no record "lost". Its node may have had the record before.
 
 mod probing;
 
@@ -210,7 +212,7 @@ impl Node {
         let verdict = match self.store.is_ordered(no) {
             _ if nodes.is_empty() && !self.store.knows_keepers(no) => Verdict::Open,
             // The next tick ends a wait for a node that has been retired.
-            _ if nodes.is_empty() && !is_named && self.store.has_guests() => Verdict::OnlyGuests,
+            _ if nodes.is_empty() && !is_named && self.store.has_guests() => Verdict::Unknown,
             _ if nodes.is_empty() && !is_named => Verdict::Lost,
             _ if acknowledged(&self.store, no, nodes) < end => Verdict::Open,
             true => self.judge_record(no, end, call),
@@ -224,7 +226,7 @@ impl Node {
         match &verdict {
             Verdict::Replicated => self.end_wait(call, Notice::Replicated(call)),
             Verdict::Lost => self.end_wait(call, Notice::Expired(call)),
-            Verdict::OnlyGuests => self.end_wait(call, Notice::Unconfirmed(call)),
+            Verdict::Unknown => self.end_wait(call, Notice::Unconfirmed(call)),
             Verdict::AfterGap => self.end_wait(call, Notice::Retired(call)),
             Verdict::Doubtful(subject) => {
                 self.waits
@@ -262,13 +264,14 @@ impl Node {
 
     /// Whether a wait for any node is for a record that a keeper has vouched for at some time.
     fn was_vouched_for(&mut self, call: CallId, no: RunNo, end: u64) -> bool {
-        !self.waits.named.contains_key(&call)
-            && self.store.lies_within(no, end, self.store.known_replicated(no))
+        !self.waits.named.contains_key(&call) && self.store.was_replicated(no, end)
     }
 
     /// What has become of an `all` record whose place a peer has acknowledged.
     fn judge_record(&mut self, no: RunNo, end: u64, call: CallId) -> Verdict {
-        let answer = self.waits.questions.get(&call).and_then(|question| question.answer);
+        let question = self.waits.questions.get(&call);
+        let (answer, may_have_arrived) =
+            question.map_or((None, false), |it| (it.answer, it.may_have_arrived));
         if self.store.is_lost(no, end) {
             Verdict::Lost
         } else if answer == Some(true)
@@ -277,7 +280,13 @@ impl Node {
         {
             if self.store.given_up(no).is_forfeit(end) { Verdict::AfterGap } else { Verdict::Replicated }
         } else if answer == Some(false) {
-            if self.store.doubts_settings() { Verdict::Open } else { Verdict::Lost }
+            match () {
+                () if self.store.doubts_settings() => Verdict::Open,
+                () if may_have_arrived && self.store.given_up(no).cuts(end) == Some(false) => {
+                    Verdict::Unknown
+                }
+                () => Verdict::Lost,
+            }
         } else {
             let RecordId { boot, seq, .. } = self.store[no].id_at(end);
             Verdict::Doubtful(Subject::Record { boot, seq })
@@ -327,10 +336,18 @@ impl Node {
         let is_overtaken = |value: &Current| {
             store.has_overtaken(store.original(key, *value), written) && store.has_other_past(written)
         };
-        let Some(value) = current.filter(|value| !is_overtaken(value)) else {
+        // A restore can also bring a value back that another disk had seen and replaced. Only the clocks tell that apart.
+        let rival = current.filter(is_overtaken);
+        let (is_later, is_of_later_epoch) = rival.map_or((false, false), |it| {
+            (it.version.time() > version.time(), epoch_of(it.version) > epoch_of(*version))
+        });
+        let had_left = is_later && store.was_replicated(written.0, written.1);
+        let Some(value) = current.filter(|_| rival.is_none() || had_left && is_of_later_epoch) else {
             let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
             return if may_come || store.versions.is_pending(kind, key) {
                 Verdict::Open
+            } else if had_left || is_later && is_of_later_epoch {
+                Verdict::Unknown
             } else {
                 Verdict::Lost
             };
@@ -394,8 +411,8 @@ impl Node {
 enum Verdict {
     Replicated,
     Lost,
-    /// It may reach observers, but no node that counts as a second disk.
-    OnlyGuests,
+    /// It may reach observers, but no node that counts as a second disk. Or one may have had it before a disk fault.
+    Unknown,
     /// A peer holds the record, but the team has given up an earlier one of this retired node.
     AfterGap,
     /// The wait goes on for a newer value or a copy.

@@ -31,13 +31,23 @@ pub struct WaitQuestion {
     pub answer: Option<bool>,
     /// Those that have said no.
     lacking: NodeSet,
+    /// Whether one of those may have had the record before a disk fault.
+    pub may_have_arrived: bool,
     /// The value of which a copy has been sent.
     copied: Option<Current>,
 }
 
 impl WaitQuestion {
     pub fn new(subject: Subject) -> Self {
-        Self { subject, due: None, gap: FIRST_GAP, answer: None, lacking: NodeSet::EMPTY, copied: None }
+        Self {
+            subject,
+            due: None,
+            gap: FIRST_GAP,
+            answer: None,
+            lacking: NodeSet::EMPTY,
+            may_have_arrived: false,
+            copied: None,
+        }
     }
 
     /// Whether it asks about a higher version than `current`. Damage has then taken that one, and nobody may ever have it.
@@ -96,6 +106,7 @@ impl Node {
                     answer: None,
                     is_to_guest,
                     following: None,
+                    never_had: false,
                 },
             );
         }
@@ -142,7 +153,7 @@ impl Node {
                 let is_keeper = self.store.keeping_teammates().covers(probe.nodes);
                 self.urgent.take_far_answer(&probe, is_keeper, |notice| self.notices.push_back(notice));
             }
-            let Probe { nodes, kind, subject, answer, following, .. } = probe;
+            let Probe { nodes, kind, subject, answer, following, never_had, .. } = probe;
             let is_answered = |(call, question): &(&CallId, &WaitQuestion)| {
                 question.subject == subject
                     && self.waits.receipt(**call).is_some_and(|receipt| receipt.id.kind == kind)
@@ -158,6 +169,7 @@ impl Node {
                         self.change_questions(&[call], |question| {
                             if answer == Some(false) {
                                 question.lacking |= nodes;
+                                question.may_have_arrived |= !never_had;
                             }
                             if answer == Some(true) || question.lacking.covers(asked) {
                                 (question.answer, question.due) = (answer, None);
