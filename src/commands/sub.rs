@@ -173,7 +173,7 @@ async fn follow(
         left -= 1;
         // Lines go on another thread, because a reader that stalls must not keep signals from being heeded.
         let mut handover = if !args.program.is_empty() {
-            handler.start(event, lines)
+            handler.start(event, lines, &mut subscription)
         } else if let Some(stdout) = stdout.cloned() {
             spawn_blocking(move || Ok(stdout.hand_over(&lines)?))
         } else {

@@ -57,6 +57,11 @@ impl Given {
         true
     }
 
+    /// Makes the values under a prefix news again.
+    pub fn forget_under(&mut self, kind: &str, prefix: &str) {
+        entry(&mut self.values, kind).values_mut().for_each(|keys| retain_under(keys, prefix, |_| false));
+    }
+
     /// Now and then drops the keys whose floors have been forgotten.
     pub fn prune<F: Deref<Target = Floors>>(&mut self, floors: impl FnOnce() -> F) {
         if self.added <= self.kept.max(FEW) {

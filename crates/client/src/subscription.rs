@@ -254,6 +254,12 @@ impl Subscription {
         Ok(None)
     }
 
+    /// For `rille sub`, whose program drops all under a deleted prefix. What a node gives again after a disk fault then counts as news.
+    #[doc(hidden)]
+    pub fn forget_under(&mut self, kind: &str, prefix: &str) {
+        self.given.forget_under(kind, prefix);
+    }
+
     /// The place just after the last event that was handed over.
     pub fn token(&self) -> &Token {
         &self.token

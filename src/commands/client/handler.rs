@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
-use rille_client::{Client, Deletion, Event, Start, Token, proto};
+use rille_client::{Client, Deletion, Event, Start, Subscription, Token, proto};
 use tokio::task::JoinHandle;
 
 use super::program;
@@ -41,12 +41,21 @@ impl Handler {
     }
 
     /// The task ends once the event has been taken. `line` is how that would be printed.
-    pub fn start(&mut self, event: Event, line: Vec<u8>) -> JoinHandle<Result<()>> {
+    pub fn start(
+        &mut self,
+        event: Event,
+        line: Vec<u8>,
+        source: &mut Subscription,
+    ) -> JoinHandle<Result<()>> {
         if let Event::Record(record) = &event {
             self.note(&record.id.kind, record.version);
         }
         let is_late = |it: &Deletion| it.is_prefix && self.highest.get(&it.id.kind) >= Some(&it.version);
         let repeats = !self.runner.is_json && matches!(&event, Event::Deletion(it) if is_late(it));
+        if repeats && let Event::Deletion(deletion) = &event {
+            // A node that is being refilled may lack survivors that the program has had.
+            source.forget_under(&deletion.id.kind, &deletion.key);
+        }
         let runner = self.runner.clone();
         tokio::spawn(async move {
             runner.run(&event, &line).await?;
