@@ -31,4 +31,4 @@ The simulator does not run the daemon, and has no callers that leave. The core's
 
 A pause can begin after the driver's last look and before the answer or the frame leaves. With claims in a tight loop, 2 of 160 pauses left a task held, in each of two runs, against 28 of 410 before.
 That they hit this window is an inference from its length. No earlier look can close it. A `CANCEL` after the answer proves that the client has not taken it, so the node could still withdraw the grant then.
-But the claims promise that nobody is told of a grant that may yet be withdrawn, and another call may have been told by then. That needs their model search, and was not tried. `claim-given-up-during-pause-stays-held` is expected to fail.
+But the claims promise that nobody is told of a grant that may yet be withdrawn, and another call may have been told by then. So it is [released instead](bugs/claims/claim-given-up-during-pause-stays-held.md), if no other call can have been told.

@@ -1084,3 +1084,8 @@ That is [the wrong answer](bugs/waits/pruned-record-is-called-lost.md). It now d
 
 Four tests added their newcomer on a blank disk, which its node cannot tell from a lost one. They now give it a first log, as the daemon does, and demand "lost" as before.
 They are the three whose names begin with `a_newcomer_`, in `acknowledgements.rs`, `waits.rs` and `upgrades.rs`, and `a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place`.
+
+## A claim that is given up during a pause
+
+`claim-given-up-during-pause-stays-held` paused a node 160 times, of which about two hit the window, and took 80 s. It now makes the same order of events every time: the cancellation follows the answer.
+It also demands that a closed connection releases nothing.

@@ -1,13 +1,15 @@
-# A claim that timed out while its grant was being synced stayed held
+# A claim that timed out during a pause of its node stayed held
 
-**Found by** a model tester, who paused the node amid claims with a timeout.
+**Found by** a model tester.
 
-**Cause.** The state machine ended the call before the commit that carried its answer began. So for a whole fsync, giving up was ignored.
+**How it showed.** With claims in a tight loop, about one pause in a hundred left a task held, though its call had `within` and had timed out.
 
-**Fix.** Such a claim keeps its job until the core says that the grant is durable (`hand_over`). Its answer then goes to the driver with no commit between. The driver reads cancellations first after a stall.
+**Cause.** The pause began [after the node's last look at the caller](../../callers-that-leave.md#what-remains), and before the answer was written.
 
-**What is left.** A pause that begins between that hand-over and the socket still leaves the task held: 3 of 160 pauses in one run, and none in another. The script is expected to fail.
+**Fix.** The node releases such a grant on proof that its answer was not read. There are three proofs: the call's task ends before it has the answer, the answer cannot be written, or a `CANCEL` follows it.
+A closed connection is none. The grant must be one that this call has made, and no other call may have been about the task or have listed the node's tasks since.
+It is an ordinary release, as a program could make, so the state machine and its searches are unchanged.
 
-**Cost.** A deadline that falls within that fsync now gives the claim up.
+**What is left.** gRPC tells nothing after a reply. And a client may have read the answer when its program cancels. The guide says to look in `held()` then.
 
-**Tests.** `a_claim_can_be_given_up_while_its_grant_is_being_synced`, and `unsynced_grant` in the search of withdrawals.
+**Tests.** `a_grant_whose_answer_was_not_read_is_released_unless_another_call_may_know_of_it`, and `claim-given-up-during-pause-stays-held`, which plays that order without a pause.

@@ -8,6 +8,6 @@
 
 **Fix.** A read of a bulk type waits until its plain connection's earlier replies have left. The script's node went from 27 to 49 MB.
 
-**Open.** Over gRPC, the library keeps such replies for each stream.
+**Over gRPC,** the library keeps such replies for each stream, and 4,000 reads took the node from 29 to 256 MB. A reply now takes a part of its connection's 2 MiB, which its bytes hold until HTTP/2 drops them. The node then went from 26 to 61 MB.
 
-**Test.** `tests/bugs/fixed/many-reads-fill-nodes-memory.py`.
+**Test.** `tests/bugs/fixed/many-reads-fill-nodes-memory.py`, and `many-grpc-reads-fill-nodes-memory.py`.

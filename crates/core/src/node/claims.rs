@@ -18,7 +18,7 @@ use rille_types::{NodeId, NodeSet, Role, Roles, Time};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
 
-use self::callers::OpenCall;
+use self::callers::{LastGrants, OpenCall};
 use self::watch::Watch;
 use super::Node;
 use super::pieces::{self, Mail, Pieces};
@@ -39,6 +39,7 @@ pub struct ClaimsHost {
     withheld: BTreeSet<u64>,
     /// The one whose grant has just become durable.
     handing_over: Option<u64>,
+    last_grants: LastGrants,
     /// Whether watchers have been told that this boot does not hear the whole team.
     is_outgrown: bool,
     /// The tasks that watchers take for this node's.
@@ -98,6 +99,7 @@ impl ClaimsHost {
             open: BTreeMap::new(),
             withheld: BTreeSet::new(),
             handing_over: None,
+            last_grants: LastGrants::default(),
             is_outgrown: false,
             held: BTreeMap::new(),
             unsynced: BTreeMap::new(),
@@ -183,6 +185,7 @@ impl Node {
             return Err(Refusal::Invalid(format!("the team has no node number {}", node.0)));
         }
         let call = self.next_call();
+        self.claims.last_grants.note_call(request);
         self.claims.open.insert(call.0, OpenCall::new(now, request));
         Ok(call)
     }

@@ -28,6 +28,10 @@ const AIR_PARTS: u32 = 20;
 const NUMBERS_AHEAD: u64 = 1024;
 /// A clock beyond this is wrong, and its number might not fit in a frame.
 const LAST_WALL_MS: u64 = 1 << 42;
+/// Beyond so many changed keys that its client has yet to read, a stream forgets which they are, and reads all once more.
+const MOST_CHANGED: usize = 16 * PAGE_KEYS;
+/// How many keys one answer looks at, give or take a page.
+const MOST_LOOKS: usize = 4 * PAGE_KEYS;
 
 pub struct OpenWants {
     streams: BTreeMap<SubscriptionId, WantStream>,
@@ -48,6 +52,8 @@ struct WantStream {
     /// What has yet to be read for the first time, and the keys that have changed.
     unread: VecDeque<Keys>,
     changed: BTreeSet<String>,
+    /// Whether those were too many.
+    has_overflowed: bool,
     /// The keys whose values are damaged, or cannot be read just now.
     unreadable: BTreeSet<String>,
     /// For each key, the highest version and origin that its client has seen, and whether this stream has given that.
@@ -57,6 +63,25 @@ struct WantStream {
 }
 
 impl WantStream {
+    fn note_changes(&mut self, keys: Vec<String>) {
+        self.changed.extend(keys.into_iter().filter(|_| !self.has_overflowed));
+        if self.changed.len() > MOST_CHANGED {
+            (self.changed, self.has_overflowed) = (BTreeSet::new(), true);
+        }
+    }
+
+    fn has_more(&self) -> bool {
+        self.has_overflowed || self.changed.len() + self.unread.len() > 0
+    }
+
+    /// A pass over all keys ends before the next begins, or busy keys at its start would keep it from the others.
+    fn next_keys(&mut self) -> Option<Keys> {
+        if self.unread.is_empty() && std::mem::take(&mut self.has_overflowed) {
+            self.unread = self.wanted.reads().collect();
+        }
+        self.unread.pop_front().or_else(|| self.changed.pop_first().map(Keys::One))
+    }
+
     /// Forgets some keys that deletions in the table keep from being given again. It looks at more than one answer can add.
     fn forget_deleted(&mut self) {
         let mut left = 2 * PAGE_KEYS;
@@ -144,9 +169,10 @@ impl Node {
         }
         let (id, wanted) = (SubscriptionId(self.next_call().0), Wanted { kind: name, keys, prefixes });
         let (unread, (changed, unreadable, deleted)) = (wanted.reads().collect(), Default::default());
-        self.wants
-            .streams
-            .insert(id, WantStream { kind, wanted, unread, changed, unreadable, seen, deleted });
+        self.wants.streams.insert(
+            id,
+            WantStream { kind, wanted, unread, changed, has_overflowed: false, unreadable, seen, deleted },
+        );
 
         let list = self.wants.list();
         let (entries, bytes) = (list.iter().flat_map(Wanted::reads).count(), encode_wants(&list));
@@ -189,11 +215,13 @@ impl Node {
         let (kind, in_step) = (stream.kind, self.bulk.is_in_step(now, store, stream.kind));
         let (mut records, mut deletions, mut bytes) = (Vec::new(), Vec::new(), 0);
         let is_full = |count: usize, bytes: usize| count >= PAGE_KEYS || bytes as u64 >= PAGE_BYTES;
+        let mut looks = 0;
         while !is_full(records.len() + deletions.len(), bytes + deferred.bytes())
-            && let Some(keys) =
-                stream.unread.pop_front().or_else(|| stream.changed.pop_first().map(Keys::One))
+            && looks < MOST_LOOKS
+            && let Some(keys) = stream.next_keys()
         {
             let (page, mut next) = store.page_with_early(stream.kind, keys.first(), |key| keys.covers(key));
+            looks += page.len().max(1);
             for keyed in page.into_iter().filter(|keyed| stream.wanted.covers(&keyed.key)) {
                 if is_full(0, bytes + deferred.bytes()) {
                     next = Some(keyed.key);
@@ -232,6 +260,7 @@ impl Node {
             keys.from(next).into_iter().for_each(|rest| stream.unread.push_front(rest));
         }
         stream.forget_deleted();
+        self.notices.extend((looks >= MOST_LOOKS).then_some(Notice::Readable(want)));
         self.follow_store(now);
         let (is_any, level_with) = (records.len() + deletions.len() > 0, self.bulk.level.ages(now, kind));
         is_any.then_some(Values {
@@ -248,7 +277,7 @@ impl Node {
     pub(super) fn retry_wants(&mut self) {
         for (id, stream) in &mut self.wants.streams {
             stream.changed.append(&mut stream.unreadable);
-            if stream.changed.len() + stream.unread.len() > 0 {
+            if stream.has_more() {
                 self.notices.push_back(Notice::Readable(*id));
             }
         }
@@ -259,11 +288,12 @@ impl Node {
         let [open, empty] = self.wants.checksums;
         let changes = self.store.early.take_changes(open != empty || self.bulk.wants.has_askers());
         for (id, stream) in &mut self.wants.streams {
-            let was_dry = stream.changed.is_empty();
+            let was_dry = !stream.has_more();
             let wanted =
                 changes.iter().filter(|(kind, key)| *kind == stream.kind && bears_on(&stream.wanted, key));
-            stream.changed.extend(wanted.map(|(_, key)| first_key(key).to_owned()));
-            self.notices.extend((was_dry && !stream.changed.is_empty()).then_some(Notice::Readable(*id)));
+            let keys = Vec::from_iter(wanted.map(|(_, key)| first_key(key).to_owned()));
+            stream.note_changes(keys);
+            self.notices.extend((was_dry && stream.has_more()).then_some(Notice::Readable(*id)));
         }
         let is_asking = open != empty && !self.store.has_too_much_early();
         let told = self.bulk.wants.lists.checksum(self.store.me).unwrap_or(empty);
@@ -320,19 +350,38 @@ impl Node {
 mod tests {
     use super::*;
 
+    fn stream() -> WantStream {
+        WantStream {
+            kind: TypeId(0),
+            wanted: Wanted { prefixes: vec![String::new()], ..Wanted::default() },
+            unread: VecDeque::new(),
+            changed: BTreeSet::new(),
+            has_overflowed: false,
+            unreadable: BTreeSet::new(),
+            seen: BTreeMap::new(),
+            deleted: VecDeque::new(),
+        }
+    }
+
+    #[test]
+    fn an_unread_want_keeps_few_changed_keys_and_then_reads_all() {
+        let mut stream = stream();
+        for number in 0..3 * MOST_CHANGED {
+            stream.note_changes(vec![number.to_string()]);
+            assert!(stream.changed.len() <= MOST_CHANGED && stream.has_more());
+        }
+        assert!(matches!([stream.next_keys(), stream.next_keys()], [Some(Keys::Prefix { .. }), None]));
+    }
+
     #[test]
     fn a_want_forgets_the_keys_that_a_prefix_deletion_removes_a_few_at_a_time() {
         let removed = (0..5 * PAGE_KEYS).map(|number| (format!("day/{number}"), 1));
         let kept = [("dawn", 1), ("day/1/rewritten", 3), ("days", 1)];
         let keys = removed.chain(kept.map(|(key, version)| (key.to_owned(), version)));
         let mut stream = WantStream {
-            kind: TypeId(0),
-            wanted: Wanted::default(),
-            unread: VecDeque::new(),
-            changed: BTreeSet::new(),
-            unreadable: BTreeSet::new(),
             seen: keys.map(|(key, version)| (key, ((Version::from(version), None), true))).collect(),
             deleted: [("day/".into(), 2.into(), "day/".into())].into(),
+            ..stream()
         };
         stream.forget_deleted();
         assert!(stream.seen.len() > 3 * PAGE_KEYS);

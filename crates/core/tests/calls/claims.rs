@@ -459,6 +459,33 @@ fn a_claim_can_be_given_up_while_its_grant_is_being_synced() {
 }
 
 #[test]
+fn a_grant_whose_answer_was_not_read_is_released_unless_another_call_may_know_of_it() {
+    let pit = || Request::ClaimWithin("pit".into(), std::time::Duration::from_secs(60));
+    for other in ["none", "another task", "held before", "claims beside", "claims after", "asks", "lists"] {
+        for request in [pit(), Request::ClaimAny(vec!["pit".into()], None)] {
+            let mut team = Script::new(3, None);
+            team.run(3);
+            let call = |team: &mut Script, when: &str, request| {
+                (other == when).then(|| team.nodes[0].claim(team.now, request).unwrap());
+            };
+            call(&mut team, "held before", pit());
+            team.run(2);
+            let unread = team.nodes[0].claim(team.now, request).unwrap();
+            call(&mut team, "claims beside", pit());
+            team.run(2);
+            call(&mut team, "claims after", pit());
+            call(&mut team, "another task", Request::Claim("rim".into()));
+            call(&mut team, "asks", Request::Mine);
+            (other == "lists").then(|| team.nodes[0].held());
+            team.nodes[0].release_unread_grant(team.now, unread);
+            team.run(2);
+            let is_free = matches!(answer(&mut team, 1, pit()).unwrap(), Outcome::Granted { .. });
+            assert_eq!(is_free, ["none", "another task"].contains(&other), "{other}");
+        }
+    }
+}
+
+#[test]
 fn a_list_whose_caller_has_left_is_forgotten() {
     let mut team = Script::new(3, None);
     team.run(3);

@@ -16,6 +16,7 @@ use super::connections::Parcel;
 use super::inbox::Inbox;
 use super::order::{Order, Subject, heed_cancellation};
 use super::outbox::{Outbox, ReadQueue};
+use super::plain::IfUnread;
 use super::streams::{Manner, Subscriber};
 use super::team_status::team_status;
 use super::turns::Turns;
@@ -145,9 +146,9 @@ impl Calls {
             let bytes = records.map(|record| record.payload.len()).sum();
             (values, if deferred.is_empty() { bytes } else { usize::MAX })
         };
-        let (share, values) = match self.team().types[read.kind.index()].limits {
-            Some(_) => (None, fetch(&self.shared).0),
-            None => (Some(self.outbox.reserve_in_turn(queue).await), self.turns.take(fetch).await),
+        let (room, values) = match self.team().types[read.kind.index()].limits {
+            Some(_) => (queue.reserve_urgent().await, fetch(&self.shared).0),
+            None => (self.outbox.reserve_in_turn(queue).await, self.turns.take(fetch).await),
         };
         let values =
             packing::inflate(values?.map_err(replies::refusal)?, deferred, Deferred::fill_values).await?;
@@ -157,7 +158,7 @@ impl Calls {
         };
         Ok(self
             .outbox
-            .reply(proto::Values { key_mark, ..replies::values(&self.shared, suspended, values) }, share))
+            .reply(proto::Values { key_mark, ..replies::values(&self.shared, suspended, values) }, room))
     }
 
     async fn set_cursor(
@@ -199,9 +200,24 @@ impl Calls {
         let ask = if no_wait { Node::claim_until_saved } else { Node::claim };
         let can_be_given_up = request.can_be_given_up();
         let (boot, call, answer) = self.start(|node, now| ask(node, now, request))?;
-        let _claim = can_be_given_up
-            .then(|| Withdrawal::new(Wait { shared: &self.shared, boot, call }, Node::give_up_claim));
-        Ok(replies::outcome(self.team(), outcome_in(answer.await?)?)?.into())
+        if !can_be_given_up {
+            return Ok(replies::outcome(self.team(), outcome_in(answer.await?)?)?.into());
+        }
+        let leave = |node: &mut Node, now, call| {
+            node.give_up_claim(now, call);
+            node.release_unread_grant(now, call);
+        };
+        let mut claim = Withdrawal::new(Wait { shared: &self.shared, boot, call }, leave);
+        let mut response = Response::new(replies::outcome(self.team(), outcome_in(answer.await?)?)?);
+        // From here on, only the transport can tell whether the caller has the answer.
+        claim.withdraw = |_, _, _| ();
+        let shared = self.shared.clone();
+        let if_unread: IfUnread = Box::new(move || {
+            shared.wake_driver();
+            let _ = shared.with_same_boot(boot, |boot, now| boot.node.release_unread_grant(now, call));
+        });
+        response.extensions_mut().insert(Parcel::new(if_unread));
+        Ok(response)
     }
 }
 
@@ -496,9 +512,9 @@ impl node_server::Node for Calls {
     }
 
     async fn list_claims(&self, request: Request<Empty>) -> Reply<proto::Tasks> {
-        let share = self.outbox.reserve_in_turn(&ReadQueue::of(&request)).await;
+        let room = self.outbox.reserve_in_turn(&ReadQueue::of(&request)).await;
         let tasks = self.shared.with_boot(|boot, _| boot.node.tasks())?;
-        Ok(self.outbox.reply(replies::tasks(&self.shared, tasks), Some(share)))
+        Ok(self.outbox.reply(replies::tasks(&self.shared, tasks), room))
     }
 
     async fn watch_claims(&self, _: Request<Empty>) -> Reply<Self::WatchClaimsStream> {

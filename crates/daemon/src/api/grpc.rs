@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 
-use http_body_util::{Full, StreamBody};
+use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::{Bytes, Frame, Incoming};
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
@@ -26,7 +26,7 @@ use tonic::codegen::Service;
 use super::calls::Calls;
 use super::connections::{Gate, Parcel};
 use super::inbox::{self, Inbox, Limits};
-use super::outbox::{CHUNK_BYTES, Producer, ReadQueue, Way};
+use super::outbox::{CHUNK_BYTES, Producer, ReadQueue, Unsent, Way};
 
 /// The most that HTTP/2 allows, so that calls which wait for their turn never stall another on their connection.
 const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
@@ -93,7 +93,23 @@ async fn call(
     if let Some(produce) = Parcel::take(response.extensions()) {
         *response.body_mut() = body_from(produce);
     }
-    Ok(response)
+    let Some(unsent) = Parcel::<Unsent>::take(response.extensions()).map(Arc::new) else {
+        return Ok(response);
+    };
+    let charge = move |bytes| Bytes::from_owner(UnsentBytes { bytes, _unsent: unsent.clone() });
+    Ok(response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&charge)))))
+}
+
+/// HTTP/2 queues each stream's bytes without regard to the others', and drops them once they have left.
+struct UnsentBytes {
+    bytes: Bytes,
+    _unsent: Arc<Unsent>,
+}
+
+impl AsRef<[u8]> for UnsentBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// The producer runs as a task of its own, because the body of a reply is not polled while its client does not read.

@@ -12,7 +12,7 @@ use bytes::{BufMut, Bytes};
 use prost::Message;
 use rille_client::MAX_MESSAGE_BYTES;
 use rille_client::plain::{self, FrameSink, kind};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::{Request, Response, Result, Status};
 
 use super::allowance::{Allowance, Share};
@@ -24,6 +24,8 @@ use super::inbox::PREFIX_BYTES;
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// One of the largest replies is read while another leaves.
 const LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// What one connection's replies may take while they wait to leave. A large one counts as one chunk.
+const UNSENT_BYTES: usize = 8 * CHUNK_BYTES;
 /// The clients repeat a read and resume a subscription, so giving one up loses nothing.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -31,17 +33,45 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Outbox(Allowance);
 
-/// A connection's reads, which ask for their shares one at a time. Those of other connections thus come between them.
-#[derive(Clone, Default)]
+/// A connection's reads. Its replies that have yet to leave have a budget, since small ones keep no share.
+#[derive(Clone)]
 pub struct ReadQueue {
+    /// They ask for their shares one at a time. Those of other connections thus come between them.
     first: Arc<Mutex<()>>,
     /// That of a plain connection.
     sink: Option<Arc<FrameSink>>,
+    unsent: Arc<Semaphore>,
+    /// Time-sensitive values wait for no others.
+    unsent_urgent: Arc<Semaphore>,
+}
+
+/// A reply's part of that budget. Its transport finds it in the response, and keeps it until the reply has left.
+pub struct Unsent(OwnedSemaphorePermit);
+
+/// What a read takes before it knows the size of its reply.
+pub struct ReplyRoom(Unsent, Option<Share>);
+
+impl Default for ReadQueue {
+    fn default() -> Self {
+        let budget = || Arc::new(Semaphore::new(UNSENT_BYTES));
+        Self { first: Arc::default(), sink: None, unsent: budget(), unsent_urgent: budget() }
+    }
+}
+
+impl Unsent {
+    async fn take(budget: &Arc<Semaphore>) -> Self {
+        Self(budget.clone().acquire_many_owned(CHUNK_BYTES as u32).await.expect("it is never closed"))
+    }
 }
 
 impl ReadQueue {
     pub fn plain(sink: Arc<FrameSink>) -> Self {
-        Self { first: Arc::default(), sink: Some(sink) }
+        Self { sink: Some(sink), ..Self::default() }
+    }
+
+    /// Waits for room for a read of a time-sensitive type.
+    pub async fn reserve_urgent(&self) -> ReplyRoom {
+        ReplyRoom(Unsent::take(&self.unsent_urgent).await, None)
     }
 
     pub fn of<T>(request: &Request<T>) -> Self {
@@ -75,21 +105,25 @@ impl Outbox {
         self.0.take(MAX_MESSAGE_BYTES).await
     }
 
-    /// The same for a read. It first waits until the connection's earlier replies have left, since small ones keep no share.
-    pub async fn reserve_in_turn(&self, queue: &ReadQueue) -> Share {
+    /// The same for a read. It first waits until the connection's earlier replies have left, or over gRPC most of them.
+    pub async fn reserve_in_turn(&self, queue: &ReadQueue) -> ReplyRoom {
         let _first = queue.first.lock().await;
         if let Some(sink) = &queue.sink {
             let _ = sink.send(Vec::new()).await;
         }
-        self.reserve().await
+        ReplyRoom(Unsent::take(&queue.unsent).await, Some(self.reserve().await))
     }
 
     /// Answers a call with one message.
-    pub fn reply<M: Message + Default + 'static>(&self, message: M, share: Option<Share>) -> Response<M> {
-        if message.encoded_len() <= CHUNK_BYTES {
-            return message.into();
-        }
-        self.stream(M::default(), async |outlet| outlet.send(message, share).await)
+    pub fn reply<M: Message + Default + 'static>(&self, message: M, room: ReplyRoom) -> Response<M> {
+        let (ReplyRoom(mut unsent, share), bytes) = (room, message.encoded_len());
+        unsent.0.split(CHUNK_BYTES.saturating_sub(bytes));
+        let mut response = match bytes <= CHUNK_BYTES {
+            true => message.into(),
+            false => self.stream(M::default(), async |outlet| outlet.send(message, share).await),
+        };
+        response.extensions_mut().insert(Parcel::new(unsent));
+        response
     }
 
     /// Answers a call with what `produce` sends, in place of `unsent`, which is there to satisfy the generated trait.

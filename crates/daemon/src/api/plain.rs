@@ -1,6 +1,6 @@
 //! Serves a connection of the [plain transport](rille_client::plain).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Bytes, BytesMut};
@@ -18,7 +18,14 @@ use super::calls::Calls;
 use super::connections::{Gate, Parcel};
 use super::inbox::{Admission, Inbox, Limits, decode};
 use super::long_errors;
-use super::outbox::{Producer, ReadQueue, Way};
+use super::outbox::{Producer, ReadQueue, Unsent, Way};
+
+/// How many of a connection's replies are remembered with their [`IfUnread`].
+const LAST_REPLIES: usize = 64;
+
+/// What a response wants done once it is certain that its caller will never read it: it cannot be sent, or its call is cancelled. A
+/// client cancels no call whose reply it has taken. A closed connection proves nothing.
+pub type IfUnread = Box<dyn FnOnce() + Send>;
 
 /// What a connection's calls share.
 struct PlainConnection {
@@ -27,6 +34,7 @@ struct PlainConnection {
     sink: Arc<FrameSink>,
     reads: ReadQueue,
     open: Mutex<HashMap<u64, OpenCall>>,
+    last_replies: Mutex<VecDeque<(u64, IfUnread)>>,
     tasks: TaskTracker,
     /// It tells a call's leftover work of the connection's end.
     closed: CancellationToken,
@@ -61,6 +69,7 @@ pub async fn serve(
         reads: ReadQueue::plain(sink.clone()),
         sink,
         open: Mutex::default(),
+        last_replies: Mutex::default(),
         tasks: TaskTracker::new(),
         closed: CancellationToken::new(),
     }));
@@ -120,7 +129,10 @@ impl PlainConnection {
                         let _ = inlet.send(part).await;
                     }
                 }
-                kind::CANCEL if length == 0 => drop(self.open().remove(&call)),
+                kind::CANCEL if length == 0 => {
+                    self.open().remove(&call);
+                    self.note_unread(call);
+                }
                 _ => return Ok(()),
             }
         }
@@ -133,6 +145,8 @@ impl PlainConnection {
         inlet: Option<mpsc::Sender<Bytes>>,
         answer: impl Future<Output = Result<()>> + Send + 'static,
     ) {
+        // A number may be used again.
+        self.last_replies().retain(|(number, _)| *number != call);
         let (this, mut open) = (self.clone(), self.open());
         let task = self.tasks.spawn(async move {
             if let Err(error) = answer.await {
@@ -175,11 +189,29 @@ impl PlainConnection {
     }
 
     async fn reply(&self, call: u64, response: Response<impl Message>) -> Result<()> {
+        let _unsent = Parcel::<Unsent>::take(response.extensions());
         if let Some(produce) = Parcel::<Producer>::take(response.extensions()) {
             return produce(Way::Plain(self.sink.clone(), call)).await;
         }
+        if let Some(if_unread) = Parcel::<IfUnread>::take(response.extensions()) {
+            let mut replies = self.last_replies();
+            replies.truncate(LAST_REPLIES - 1);
+            replies.push_front((call, if_unread));
+        }
         let frame = plain::message_frame(call, &response.into_inner());
-        Ok(self.sink.send(frame).await?)
+        Ok(self.sink.send(frame).await.inspect_err(|_| self.note_unread(call))?)
+    }
+
+    fn note_unread(&self, call: u64) {
+        let mut replies = self.last_replies();
+        let place = replies.iter().position(|(number, _)| *number == call);
+        if let Some((_, if_unread)) = place.and_then(|place| replies.remove(place)) {
+            if_unread();
+        }
+    }
+
+    fn last_replies(&self) -> MutexGuard<'_, VecDeque<(u64, IfUnread)>> {
+        self.last_replies.lock().expect("no holder panics")
     }
 
     async fn stream<M: Message>(

@@ -65,6 +65,8 @@ pub fn open(
                 outlet.send(values, Some(share)).await?;
             } else {
                 drop(share);
+                // The node may have stopped only to let others have a turn.
+                want.shared.wake_driver();
                 readiness.changed().await.map_err(|_| want.shared.why_ended())?;
             }
         }

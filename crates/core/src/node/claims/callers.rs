@@ -1,6 +1,11 @@
 //! Hands answers to their callers, and ends the calls whose callers have left.
 //!
 //! Invariant: a claim that can be given up stays so until the driver has its answer. No commit lies between the two.
+//!
+//! Invariant: after that, its grant is released only on proof that its caller has not read the answer, and only if no other call can have learned of it.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
 
 use rille_claims::{Outcome, Request};
 use rille_types::{NodeId, Time};
@@ -8,6 +13,38 @@ use rille_types::{NodeId, Time};
 use super::ClaimsHost;
 use crate::node::Node;
 use crate::{CallId, Notice};
+
+/// How many grants can be released for a caller that has left just as its answer came.
+const LAST_GRANTS: usize = 64;
+
+/// The last claims that could be given up and have made a grant, with their tasks, while no other call has been about those.
+#[derive(Default)]
+pub struct LastGrants(RefCell<VecDeque<(u64, String)>>);
+
+impl LastGrants {
+    pub fn note_call(&mut self, request: &Request) {
+        self.0.get_mut().retain(|(_, task)| !may_tell_of(request, task));
+    }
+
+    pub fn note_list(&self) {
+        self.0.take();
+    }
+
+    fn add(&mut self, call: u64, task: String) {
+        let grants = self.0.get_mut();
+        grants.truncate(LAST_GRANTS - 1);
+        grants.push_front((call, task));
+    }
+
+    fn take(&mut self, call: u64) -> Option<String> {
+        let grants = self.0.get_mut();
+        grants.remove(grants.iter().position(|(of, _)| *of == call)?).map(|(_, task)| task)
+    }
+}
+
+fn may_tell_of(request: &Request, task: &String) -> bool {
+    *request == Request::Mine || request.tasks().contains(task)
+}
 
 pub struct OpenCall {
     pub request: Request,
@@ -47,6 +84,15 @@ impl Node {
         self.step_claims(now);
     }
 
+    /// Releases the task that such a claim has just been granted. The driver must be sure that the caller will never read that answer.
+    pub fn release_unread_grant(&mut self, now: Time, CallId(call): CallId) {
+        if let Some(task) = self.claims.last_grants.take(call)
+            && let Err(refusal) = self.claim(now, Request::Release(task.clone()))
+        {
+            tracing::warn!(task, %refusal, "a task stays held, though its claim was given up");
+        }
+    }
+
     /// Gives up all claims that can be, since the node is about to stop.
     pub(in crate::node) fn give_up_claims(&mut self, now: Time) {
         let open = self.claims.open.iter().filter(|(_, call)| call.request.can_be_given_up());
@@ -77,17 +123,26 @@ impl Node {
             self.claims.withheld.insert(call);
             return;
         }
-        self.claims.open.remove(&call);
+        let request = self.claims.open.remove(&call).map(|open| open.request);
         self.claims.withheld.remove(&call);
         // A node gives a claim up by itself, so that says nothing of its teammates.
         if outcome != Outcome::GivenUp {
             self.claims.watch.note_answer();
         }
         let is_grant = matches!(outcome, Outcome::Granted { .. } | Outcome::Picked { .. });
-        match is_grant && self.claims.handing_over == Some(call) {
-            true => self.notices.push_back(Notice::Claim(CallId(call), outcome)),
-            false => self.commits.tell_after(now, Notice::Claim(CallId(call), outcome)),
+        if !is_grant || self.claims.handing_over != Some(call) {
+            return self.commits.tell_after(now, Notice::Claim(CallId(call), outcome));
         }
+        let task = match &outcome {
+            Outcome::Picked { task, .. } => Some(task),
+            _ => request.as_ref().and_then(Request::task),
+        };
+        let is_unshared =
+            |task: &&String| self.claims.open.values().all(|it| !may_tell_of(&it.request, task));
+        if let Some(task) = task.filter(is_unshared) {
+            self.claims.last_grants.add(call, task.clone());
+        }
+        self.notices.push_back(Notice::Claim(CallId(call), outcome));
     }
 }
 

@@ -39,6 +39,7 @@ impl Node {
             };
             Refusal::CatchingUp(cause.into())
         })?;
+        self.claims.last_grants.note_list();
         Ok(held.into_iter().filter_map(|task| self.shown(task)).collect())
     }
 
