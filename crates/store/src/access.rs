@@ -64,6 +64,16 @@ impl Store {
         table::load_extended(&self.log, &table::key(section as u8, key))
     }
 
+    /// An entry with several such fields.
+    pub fn load_with<T>(
+        &self,
+        section: Section,
+        key: &[u8],
+        read: impl Fn(&mut table::Fields) -> Option<T>,
+    ) -> Option<T> {
+        table::load_with(&self.log, &table::key(section as u8, key), read)
+    }
+
     pub fn save(&mut self, section: Section, key: &[u8], value: &impl Serialize) {
         self.save_bytes(section, key, &table::encode(value));
     }

@@ -1,4 +1,4 @@
-# The guide's loop fills the air with claims (open)
+# The guide's loop filled the air with claims
 
 **Found by** a model tester.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. Each `claim_any` that ends in `NoneFree` goes over the air, and the guide names no pause.
 
-**Test.** `tests/bugs/open/guides-loop-fills-air-with-claims.py`.
+**Fix.** The guide's `work` sleeps for 2 s when it has no task. A pause in the node would delay a rover that has reason to ask again.
+
+**Test.** `guides-loop-fills-air-with-claims`, which runs the guide's own text.

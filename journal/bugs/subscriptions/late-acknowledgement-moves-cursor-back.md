@@ -10,6 +10,7 @@ One more random team had acknowledged records of a *teammate* again after such a
 
 **Fix.** A mark stays if it is known to lie on another branch: it is of this boot, it follows a fault and the unknown boot follows none, or this disk has written it since its last fault.
 
-**What remains.** A link says only whether its boot follows some fault. So after a teammate's second restore, a node that knows none of the lost boots still cannot tell the branches apart. Keeping the mark there would repeat the rest of its boot in the other case. Ranks in links, or a mark that waits for the answer, would settle it, and change the token's format.
+**After a teammate's second restore,** a node that knows none of the lost boots still could not tell the branches apart, since a link says only whether its boot follows some fault. Keeping the mark would repeat the rest of its boot in the other case.
+So the mark now stays with a flag, `MAY_BE_REPLACED`. It counts as far as it goes, and the rest of its boot waits for teammates' answer, as it did without the mark. Ranks in links had no room.
 
-**Test.** `late-acknowledgement-moves-cursor-back`, and `a_token_of_lost_boots_takes_no_later_branch_out_of_a_cursor`. `a_cursor_keeps_the_branch_of_a_teammates_second_restore` is expected to fail.
+**Test.** `late-acknowledgement-moves-cursor-back`, and `a_token_of_lost_boots_takes_no_later_branch_out_of_a_cursor`. The second restore has `a_cursor_keeps_the_branch_of_a_teammates_second_restore`, and the other case `a_cursor_repeats_nothing_of_a_boot_that_a_token_of_unknown_boots_has_passed`.

@@ -8,6 +8,6 @@
 
 **Fix.** Its event's place is a mark of its key, as for time-sensitive values. The first event behind the value drops that.
 
-**Cost.** A token has a mark for each such value, up to 1,024 of one origin. Beyond that, and if a deletion comes between its predecessor and it, it can still come twice.
+**Cost.** A token has a mark for each such value, up to [a limit](token-repeats-wanted-values-beyond-1024.md). Beyond that, and if a deletion comes between its predecessor and it, it can still come twice.
 
 **Tests.** `a_token_or_a_cursor_that_has_had_an_early_value_does_not_get_it_again`. `token-repeats-wanted-value.py` failed in every run for the tester, and holds in ten of ten, also with `--cursor`.

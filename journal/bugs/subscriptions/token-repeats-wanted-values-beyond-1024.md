@@ -1,4 +1,4 @@
-# A token repeats wanted values beyond the first 1,024 (open)
+# A token repeated wanted values beyond the first 1,024
 
 **Found by** a model tester.
 
@@ -9,4 +9,9 @@
 **Tried, and undone.** c70aaded gave such a value only in its turn. A model tester showed that a replay then lacks those keys, with no gap, for as long as their writer is away. That is worse than a repeat, and `replay-lacks-keys-beyond-1024-wanted` guards against it.
 The older value cannot stand in, since reads have shown the newer.
 
-**Test.** `tests/bugs/open/token-repeats-wanted-values-beyond-1024.py`.
+**Fix.** A token keeps a mark for each such value. The low limit had also cleared out the marks of values whose prefix was deleted, which never have their turn. Those now go once the stream has been read to its end.
+Merging a token into a cursor took quadratic time in these marks, and is now linear.
+
+**What is left.** A token must fit in a request, so there is still a limit, of 100,000. A cursor is written whole at each acknowledgement, at about 20 bytes a mark.
+
+**Tests.** `token-repeats-wanted-values-beyond-1024`, and `a_token_has_a_mark_for_each_of_many_early_values_until_their_turn_has_passed`.

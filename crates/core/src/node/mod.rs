@@ -58,7 +58,7 @@ use self::schedule::Outbox;
 use self::tidy::Tidying;
 use self::waits::Waits;
 use self::write::Writer;
-use crate::subscription::{DeadMarks, RunCursor, Subscription, cursors};
+use crate::subscription::{DeadMarks, Hindmost, Subscription, cursors};
 use crate::{CallId, Counters, FrameBytes, Notice, OpenError, SubscriptionId};
 
 /// How often chores are done, and every how many times the slow ones.
@@ -131,6 +131,7 @@ pub struct Node {
     subscriptions: BTreeMap<SubscriptionId, Subscription>,
     commands: CommandState,
     dead_marks: DeadMarks,
+    hindmost: Hindmost,
     absent_readers: Option<AbsentReaders>,
     notices: VecDeque<Notice>,
     /// The last number given to a call or a subscription.
@@ -209,6 +210,7 @@ impl Node {
             tidying: Tidying::default(),
             subscriptions: BTreeMap::new(),
             commands: CommandState::load(&mut store),
+            hindmost: Hindmost::default(),
             dead_marks: DeadMarks::new(schema.clone()),
             absent_readers: AbsentReaders::new(&store, now),
             notices: VecDeque::new(),
@@ -438,14 +440,14 @@ impl Node {
         if what == Pruning::All && self.absent_readers.is_none() && !cursors::has_named(&self.store) {
             self.store.prune_left_out();
         }
-        let places = cursors::places(&self.store);
+        let Some(hindmost) = self.hindmost.find(&self.store) else { return };
         let mut some_lag = self.absent_readers.is_some();
         let readers = self.subscriptions.values_mut().filter_map(|reader| {
             let keeps_up = reader.keeps_up();
             some_lag |= !keeps_up.client;
             reader.kept_from(keeps_up, spare_readers)
         });
-        let readers: Vec<_> = places.iter().map(RunCursor::progress).chain(readers).collect();
+        let readers: Vec<_> = readers.chain([hindmost]).collect();
         let absent_readers = self.absent_readers.as_ref();
         let passed = |store: &Store, no| {
             // The one reader of chunks has a cursor, and so have the claims.

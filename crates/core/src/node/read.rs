@@ -229,7 +229,9 @@ impl Node {
         token.0.iter().try_for_each(|(key @ &(kind, origin, _), mark)| {
             self.check_stream(kind, origin)?;
             let (seq, version) = match MarkMeaning::of(&self.schema, key, mark) {
-                MarkMeaning::Offset { place, .. } => (place.seq, mark.version),
+                MarkMeaning::Offset { place, .. } => {
+                    (place.seq, mark.version & !crate::subscription::MAY_BE_REPLACED)
+                }
                 MarkMeaning::Record(place) => (place.seq, DiskId::of_mark(mark.version).1),
                 MarkMeaning::Stamp { incarnation, .. } => (incarnation, mark.version),
                 // The sequence of a time-sensitive value is its version.
@@ -270,6 +272,7 @@ impl Node {
             Start::Cursor(name) => {
                 check_cursor_name(&name)?;
                 cursors::save(&mut self.store, &name, &kinds, &Token::default());
+                self.hindmost.note(&self.store, &name);
                 self.commits.within(now, std::time::Duration::ZERO);
                 let mut token = cursors::load(&self.store, &name).1;
                 token.0.retain(|(kind, ..), _| kinds.contains(kind));
@@ -422,6 +425,7 @@ impl Node {
         let token = stamps::with_doubts_of(&self.store, token, &cursors::load(&self.store, name).1);
         cursors::save(&mut self.store, name, &[], &token);
         cursors::drop_dead(now, &mut self.store, name, &token, (&self.urgent.board, &mut self.dead_marks));
+        self.hindmost.note(&self.store, name);
         Ok(())
     }
 }

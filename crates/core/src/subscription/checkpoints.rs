@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 const MOST_OPEN: usize = 32;
 
 /// How far a reader has come in each run.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct RunProgress {
     pub(super) kinds: Vec<TypeId>,
     pub(super) passed: FxHashMap<RunNo, u64>,
@@ -27,6 +27,15 @@ impl RunProgress {
             true => self.passed.get(&no).copied().unwrap_or(0),
             false => u64::MAX,
         }
+    }
+
+    /// Goes back to where `other` is, in each run in which that is behind.
+    pub(super) fn lower_to(&mut self, store: &Store, other: &Self) {
+        self.passed.iter_mut().for_each(|(no, passed)| *passed = other.passed(store, *no).min(*passed));
+        let is_new = |kind: &TypeId| !self.kinds.contains(kind);
+        self.passed.extend(other.passed.iter().filter(|(no, _)| is_new(&store[**no].name.kind)));
+        let new = Vec::from_iter(other.kinds.iter().copied().filter(is_new));
+        self.kinds.extend(new);
     }
 }
 

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use rille_log::RunNo;
-use rille_store::{Section, Store};
-use rille_types::{BootId, FILE_NOTES, NodeId, Time, TypeDef, TypeId};
+use rille_store::{Fields, Section, Store};
+use rille_types::{BootId, FILE_NOTES, MAX_NAME_BYTES, NodeId, Time, TypeDef, TypeId};
 use rille_urgent::Board;
 use serde::{Deserialize, Serialize};
 
-use super::links::BootLink;
+use super::checkpoints::RunProgress;
+use super::links::{BootLink, MAY_BE_REPLACED};
 use super::meaning::{MarkMeaning, STAMP, meanings};
 use super::{DeadMarks, RunCursor, keys, stamps};
 use crate::{Mark, Token};
@@ -24,57 +25,73 @@ struct StoredCursor {
     types: Vec<u16>,
     /// Type number, origin, boot, sequence and version.
     marks: Vec<(u16, NodeId, BootId, u64, u64)>,
-    /// What was acknowledged of types while the team file lacked them, oldest first. It is saved after the other fields.
+    /// What was acknowledged of types while the team file lacked them. It is saved after the other fields.
     #[serde(skip)]
-    deferred: Vec<DeferredMarks>,
+    deferred: DeferredMarks,
 }
 
-/// A type's number, and the origin, boot, sequence and version of each mark.
-type DeferredMarks = (u16, Vec<(NodeId, BootId, u64, u64)>);
+/// The oldest come first. Up to format 6 their types went by number, so that a node dropped the marks of one that it had never had.
+#[derive(Default)]
+struct DeferredMarks {
+    numbered: Vec<(u16, TypeMarks)>,
+    named: Vec<(String, TypeMarks)>,
+}
 
-/// How many different acknowledgements are kept for a type. Each subscription that shares the cursor has one.
+/// The origin, boot, sequence and version of each mark.
+type TypeMarks = Vec<(NodeId, BootId, u64, u64)>;
+
+/// How many different acknowledgements are kept for a type, and for all. Each subscription that shares the cursor has one.
 const MOST_DEFERRED: usize = 16;
+const MOST_DEFERRED_IN_ALL: usize = 256;
 
 impl StoredCursor {
     fn load(store: &Store, name: &str) -> Self {
-        let (stored, deferred) = store.load_extended(Section::Cursors, name.as_bytes()).unwrap_or_default();
-        Self { deferred, ..stored }
+        let read = |it: &mut Fields| Some((it.take()?, it.take_later()?, it.take_later()?));
+        let (stored, numbered, named) =
+            store.load_with(Section::Cursors, name.as_bytes(), read).unwrap_or_default();
+        Self { deferred: DeferredMarks { numbered, named }, ..stored }
     }
 
     fn save(&self, store: &mut Store, name: &str) {
-        match self.deferred.is_empty() {
+        let DeferredMarks { numbered, named } = &self.deferred;
+        match numbered.is_empty() && named.is_empty() {
             true => store.save(Section::Cursors, name.as_bytes(), self),
-            false => store.save(Section::Cursors, name.as_bytes(), &(self, &self.deferred)),
+            false => store.save(Section::Cursors, name.as_bytes(), &(self, numbered, named)),
         }
     }
 }
 
-/// Keeps marks of a type that the team file lacks. Only a node that has the type can tell whether they are ahead.
+/// Keeps marks of a type that the team file lacks, or has yet to get. Only a node that has the type can tell whether they are ahead.
 pub fn defer(store: &mut Store, name: &str, type_name: &str, marks: &[(NodeId, BootId, Mark)]) {
-    let Some(number) = store.stored_type_number(type_name) else { return };
     let marks = marks.iter().map(|(origin, boot, mark)| (*origin, *boot, mark.seq, mark.version));
-    let (mut stored, entry) = (StoredCursor::load(store, name), (number, marks.collect()));
-    if stored.deferred.contains(&entry) {
+    let (mut stored, entry) = (StoredCursor::load(store, name), (type_name.to_owned(), marks.collect()));
+    let named = &mut stored.deferred.named;
+    if type_name.len() > MAX_NAME_BYTES || named.contains(&entry) {
         return;
     }
-    stored.deferred.push(entry);
-    let of_type = (0..stored.deferred.len()).rev().filter(|at| stored.deferred[*at].0 == number);
-    if let Some(&oldest) = of_type.collect::<Vec<_>>().get(MOST_DEFERRED) {
-        stored.deferred.remove(oldest);
+    named.push(entry);
+    let oldest = (0..named.len()).rev().filter(|at| named[*at].0 == type_name).nth(MOST_DEFERRED);
+    // The newest of each type goes last.
+    let is_followed = |at: &usize| named[at + 1..].iter().any(|(of, _)| *of == named[*at].0);
+    let needless = || (0..named.len()).find(is_followed).unwrap_or(0);
+    if let Some(at) = oldest.or_else(|| (named.len() > MOST_DEFERRED_IN_ALL).then(needless)) {
+        named.remove(at);
     }
     stored.save(store, name);
 }
 
-/// Takes out those whose type is back, as the tokens that they were.
+/// Takes out those whose type is there now, as the tokens that they were.
 pub fn take_deferred(store: &mut Store, name: &str) -> Vec<Token> {
     let (mut stored, mut tokens) = (StoredCursor::load(store, name), Vec::new());
-    stored.deferred.retain(|(number, marks)| {
-        let Some(kind) = store.kind_of(*number) else { return true };
+    let mut stays = |kind: Option<TypeId>, marks: &TypeMarks| {
+        let Some(kind) = kind else { return true };
         let marks =
             marks.iter().map(|&(origin, boot, seq, version)| ((kind, origin, boot), Mark { seq, version }));
         tokens.push(Token(marks.collect()));
         false
-    });
+    };
+    stored.deferred.numbered.retain(|(number, marks)| stays(store.kind_of(*number), marks));
+    stored.deferred.named.retain(|(name, marks)| stays(store.schema.team.type_id(name), marks));
     if !tokens.is_empty() {
         stored.save(store, name);
     }
@@ -124,20 +141,30 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     }
     let stamps = meanings(&store.schema, &new).filter(|(_, meaning)| meaning.is_stamp());
     let stamped: BTreeSet<_> = stamps.map(|((kind, ..), _)| kind).collect();
+    let is_further = |(at, mark): &(&(_, _, BootId), &Mark)| {
+        mark.seq > old.0.get(at).map_or(0, |it| it.seq) && at.2 != STAMP
+    };
+    let further: BTreeSet<_> = new.0.iter().filter(is_further).map(|(at, _)| (at.0, at.1)).collect();
     let mut merged = new.clone();
     for (key, meaning) in meanings(&store.schema, &old) {
-        let (mark, same) = (old.0[&key], new.0.get(&key));
+        let (mut mark, same) = (old.0[&key], new.0.get(&key));
         let others = || new.others(key).map(|(boot, other)| ((key.0, key.1, boot), other));
         let is_covered = match meaning {
             MarkMeaning::Stamp { .. } => {
                 stamped.contains(&key.0) && !stamps::has_travelled(store, &old, key.0)
             }
-            MarkMeaning::Offset { .. } => others()
-                .chain(same.map(|same| (key, same)))
-                .any(|(at, other)| implies(store, &new, MarkMeaning::of(&store.schema, &at, other), meaning)),
+            MarkMeaning::Offset { .. } => {
+                let answers: BTreeSet<_> = (others().chain(same.map(|same| (key, same))))
+                    .map(|(at, other)| {
+                        implies(store, &new, MarkMeaning::of(&store.schema, &at, other), meaning)
+                    })
+                    .collect();
+                mark.version |= if answers.contains(&None) { MAY_BE_REPLACED } else { 0 };
+                answers.contains(&Some(true))
+            }
             // A token that is further on has dropped the mark of an early value in its turn.
             MarkMeaning::Key { .. } if same.is_none() && store.schema.is_bulk_latest(key.0) => {
-                others().any(|(at, other)| other.seq > old.0.get(&at).map_or(0, |it| it.seq) && at.2 != STAMP)
+                further.contains(&(key.0, key.1))
             }
             MarkMeaning::OldBoot { version } if same.is_none() => {
                 others().any(|(_, it)| it.version >= version)
@@ -152,18 +179,22 @@ fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     merged
 }
 
-/// Whether a token that has passed one place of a stream is known to have passed another.
-fn implies(store: &Store, token: &Token, passed: MarkMeaning, other: MarkMeaning) -> bool {
+/// Whether a token that has passed one place of a stream is known to have passed another. `None` if only teammates can tell.
+fn implies(store: &Store, token: &Token, passed: MarkMeaning, other: MarkMeaning) -> Option<bool> {
     let (MarkMeaning::Offset { place, owed: next }, MarkMeaning::Offset { place: other, owed: other_next }) =
         (passed, other)
     else {
-        return false;
+        return Some(false);
     };
     if place.boot == other.boot {
-        return (other.seq, other_next) <= (place.seq, next);
+        return Some((other.seq, other_next) <= (place.seq, next));
     }
-    store.locate(other).zip(store.locate(place)).is_some_and(|(other, place)| store.precedes(other, place))
-        || BootLink::of(store, token, place).is_some_and(|link| link.has_replaced(store, token, place, other))
+    if store.locate(other).zip(store.locate(place)).is_some_and(|(other, place)| store.precedes(other, place))
+    {
+        return Some(true);
+    }
+    BootLink::of(store, token, place)
+        .map_or(Some(false), |link| link.has_replaced(store, token, place, other))
 }
 
 /// Takes the dead marks of each time-sensitive stream out of a cursor, if it has one of the stream's last boot. That one stays,
@@ -211,7 +242,7 @@ pub fn drop_unwanted_disputes(store: &mut Store) {
         let runs: Vec<_> = store.disputed(kind).collect();
         let is_unread = |no: &RunNo| {
             let end = store.held(*no).last().map_or(0, |held| held.end);
-            places(store).iter().any(|cursor| cursor.passed(store, *no) < end)
+            names(store).iter().any(|name| place(store, name).0.passed(store, *no) < end)
         };
         if !runs.iter().any(is_unread) {
             runs.into_iter().for_each(|no| store.settle_dispute(no, false));
@@ -219,15 +250,11 @@ pub fn drop_unwanted_disputes(store: &mut Store) {
     }
 }
 
-/// Every cursor's place in the runs.
-pub fn places(store: &Store) -> Vec<RunCursor> {
-    let names = names(store);
-    let place = |name: String| {
-        let (mut kinds, token) = load(store, &name);
-        // The team file may have ceased to use a type for files.
-        let is_read = |def: &TypeDef| name != FILE_NOTES || def.files || def.name == FILE_NOTES;
-        kinds.retain(|kind| !store.schema.is_urgent(*kind) && is_read(&store.schema[*kind]));
-        RunCursor::new(store, kinds, &token)
-    };
-    names.into_iter().map(place).collect()
+/// A cursor's place in the runs, and how many marks it has.
+pub(super) fn place(store: &Store, name: &str) -> (RunProgress, usize) {
+    let (mut kinds, token) = load(store, name);
+    // The team file may have ceased to use a type for files.
+    let is_read = |def: &TypeDef| name != FILE_NOTES || def.files || def.name == FILE_NOTES;
+    kinds.retain(|kind| !store.schema.is_urgent(*kind) && is_read(&store.schema[*kind]));
+    (RunCursor::new(store, kinds, &token).progress(), token.0.len())
 }

@@ -10,9 +10,12 @@ use rille_log::RunNo;
 use rille_types::{BootId, NodeId, TypeId, Version};
 use rille_wire::schema::Schema;
 
-use super::keys::{MOST_KEYS, mark_of_key};
+use super::keys::mark_of_key;
 use super::meaning::{MarkMeaning, meanings};
 use crate::{RecordId, Token};
+
+/// The most of these marks that a subscription keeps. Its token must fit in a request, and a mark takes up to 160 bytes there.
+pub(super) const MOST_EARLY: usize = 100_000;
 
 #[derive(Default)]
 pub struct EarlyMarks {
@@ -44,8 +47,9 @@ impl EarlyMarks {
         (kind, origin, key): (TypeId, NodeId, &str),
         version: Version,
     ) -> (RecordId, Vec<BootId>) {
+        let is_full = self.versions.values().map(BTreeMap::len).sum::<usize>() >= MOST_EARLY;
         let (marks, boot) = (self.versions.entry((kind, origin)).or_default(), mark_of_key(key));
-        let crowded_out = (marks.len() >= MOST_KEYS).then(|| marks.pop_first()).flatten();
+        let crowded_out = is_full.then(|| marks.pop_first()).flatten();
         marks.insert(boot, version);
         (RecordId { kind, origin, boot, seq: 0 }, crowded_out.map(|(boot, _)| boot).into_iter().collect())
     }
@@ -57,6 +61,18 @@ impl EarlyMarks {
             let passed = marks.extract_if(boot..=boot, |_, marked| *marked <= version);
             self.passed.entry(no).or_default().extend(passed.map(|(boot, _)| boot));
         }
+    }
+
+    pub fn has_any_of(&self, stream: (TypeId, NodeId)) -> bool {
+        self.versions.get(&stream).is_some_and(|marks| !marks.is_empty())
+    }
+
+    /// Notes that a stream has been read to its end, in the run `no`. A value whose prefix was deleted has had no turn.
+    pub fn pass_all(&mut self, no: RunNo, stream: (TypeId, NodeId)) {
+        self.passed
+            .entry(no)
+            .or_default()
+            .extend(self.versions.remove(&stream).unwrap_or_default().into_keys());
     }
 
     /// The marks that an event at the run's present offset makes needless.

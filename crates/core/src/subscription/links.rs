@@ -22,6 +22,9 @@ const PRESENT: u64 = 1 << 61;
 /// In its place, one that does. These rise with what is known, since a mark keeps its highest version.
 const BEFORE_FAULT: u64 = 1 << 62;
 const AFTER_FAULT: u64 = BEFORE_FAULT | PRESENT;
+/// Set by a cursor that has both this mark and one of an unknown boot, which may follow it or lie on another branch. This mark counts,
+/// but the rest of its boot waits until teammates have told which.
+pub const MAY_BE_REPLACED: u64 = 1 << 63;
 /// In place of a link, for a mark from before any chain said that it follows a fault.
 const OF_OLD_NODE: u64 = 2;
 /// Set in a mark's link that names its chain. In a stamp this bit is the stamp's own.
@@ -111,20 +114,24 @@ impl BootLink {
     }
 
     /// Whether its mark, whose boot this disk does not know, has taken the place of one of an `earlier` boot in its token.
+    /// `None` if only teammates can tell.
     pub(super) fn has_replaced(
         self,
         store: &Store,
         token: &Token,
         place: RecordId,
         earlier: RecordId,
-    ) -> bool {
+    ) -> Option<bool> {
         let is_on_chain = |(no, end)| {
             self.root.is_some() && self.may_share_chain(store, no) && self.may_follow(store, no, end)
         };
-        store.find(&place.into()).is_none()
+        let may_have = store.find(&place.into()).is_none()
             && !token.0.contains_key(&earlier.boot_key())
-            && !self.stands_alone(token, place)
-            && (self.follows(earlier.boot) || store.locate(earlier).is_some_and(is_on_chain))
+            && !self.stands_alone(token, place);
+        if may_have && self.follows(earlier.boot) {
+            return Some(true);
+        }
+        (!may_have || !store.locate(earlier).is_some_and(is_on_chain)).then_some(false)
     }
 
     /// Whether its boot, which this disk does not know, may follow the byte before `end`. A restored disk branches off its old chain.
@@ -162,6 +169,14 @@ impl MissingLink {
     }
 }
 
+/// Whether a mark says that it [may be replaced](MAY_BE_REPLACED), and its stream still has a mark of an unknown boot.
+pub(super) fn may_be_replaced(store: &Store, token: &Token, place: RecordId) -> bool {
+    let is_unknown = |boot| boot != STAMP && store.find(&RecordId { boot, ..place }.into()).is_none();
+    store.is_of_records(place.kind)
+        && token.0[&place.boot_key()].version & MAY_BE_REPLACED != 0
+        && token.others(place.boot_key()).any(|(boot, _)| is_unknown(boot))
+}
+
 /// What the first event of a boot says of it, or 0.
 pub(super) fn of_event(store: &Store, name: RunName) -> u64 {
     store
@@ -192,7 +207,8 @@ pub(super) fn add(store: &Store, token: &mut Token, kind: TypeId) {
         if let Some(link) =
             BootLink::of_known(store, place.into()).or_else(|| BootLink::of_mark(token, place))
         {
-            token.0.insert(place.boot_key(), Mark { seq: place.seq, version: link.encode() });
+            let doubt = if may_be_replaced(store, token, place) { MAY_BE_REPLACED } else { 0 };
+            token.0.insert(place.boot_key(), Mark { seq: place.seq, version: link.encode() | doubt });
         } else if is_of_old_node && place.origin == store.me && MissingLink::of(store, token, place).is_some()
         {
             token.0.insert(place.boot_key(), Mark { seq: place.seq, version: OF_OLD_NODE });

@@ -47,6 +47,8 @@ pub struct RunCursor {
     pending: BTreeMap<Stream, Vec<RecordId>>,
     /// The token's boots whose marks are known to imply no more than it says.
     alone: BTreeSet<RunName>,
+    /// Those whose marks a pending one [may have replaced](links::MAY_BE_REPLACED).
+    doubted: BTreeSet<RunName>,
     /// The streams in which a pending mark may imply more, each with a boot that teammates are being asked about, if any.
     unsure: BTreeMap<Stream, Option<RunName>>,
     /// The boots whose marks have taken the place of earlier ones, while this disk knows neither them nor that their parents were read.
@@ -84,6 +86,7 @@ impl RunCursor {
                 Some(link) if link.stands_alone(token, place) => _ = cursor.alone.insert(place.into()),
                 link => cursor.orphans.extend(link.map(|link| (RunName::from(place), link))),
             }
+            cursor.doubted.extend(links::may_be_replaced(store, token, place).then(|| RunName::from(place)));
             cursor.unlinked.extend(MissingLink::of(store, token, place).map(|it| (RunName::from(place), it)));
             cursor.strange.extend(BootLink::of(store, token, place).map(|it| (RunName::from(place), it)));
             cursor.repeating.extend(next.map(|next| (place, next)));
@@ -378,6 +381,13 @@ impl RunCursor {
                 let is_new_boot = self.marks.set(store, no, store[no].span_before(end), end);
                 let mut replaces =
                     if is_new_boot { self.marks.drop_implied(store, no, end) } else { Vec::new() };
+                let is_read = |no: RunNo| self.passed(store, no) >= store[no].end;
+                if self.early.has_any_of((place.kind, place.origin))
+                    && !store.early.has_any_of(place.kind)
+                    && store.stream(place.kind, place.origin).all(is_read)
+                {
+                    self.early.pass_all(no, (place.kind, place.origin));
+                }
                 replaces.extend(self.early.take_passed(no, place));
                 let link = if is_new_boot { links::of_event(store, place.into()) } else { 0 };
                 if is_new_boot && place.origin == store.me {
@@ -535,10 +545,11 @@ impl RunCursor {
         let stream = (store[no].name.kind, store[no].name.origin);
         let is_awaited = self.unsure.contains_key(&stream);
         let mut orphans = self.orphans.iter().filter(|(name, _)| (name.kind, name.origin) == stream);
+        let is_marked = |span: Span| self.marks.has(store, no, span) && !self.doubted.contains(&span.name);
         let is_unsure = (is_awaited
             || orphans.any(|(_, link)| link.may_share_chain(store, no))
             || self.may_be_implied_unlinked(store, no))
-            && !self.marks.has(store, no, store[no].span_at(offset))
+            && !is_marked(store[no].span_at(offset))
             && !store.is_of_this_boot(no, offset + 1);
         if is_unsure && !is_awaited {
             self.undecidable = Some(stream);

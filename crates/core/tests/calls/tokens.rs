@@ -506,7 +506,88 @@ fn a_token_of_lost_boots_takes_no_later_branch_out_of_a_cursor() {
 }
 
 #[test]
-#[should_panic(expected = "the cursor has gone back")]
 fn a_cursor_keeps_the_branch_of_a_teammates_second_restore() {
-    assert_eq!(after_a_late_acknowledgement(1, true, false), [Some(b'o')], "the cursor has gone back");
+    for restarts in [false, true] {
+        assert_eq!(after_a_late_acknowledgement(1, true, restarts), [Some(b'o')], "the cursor has gone back");
+    }
+}
+
+#[test]
+fn a_cursor_repeats_nothing_of_a_boot_that_a_token_of_unknown_boots_has_passed() {
+    let mut team = Script::new(3, None);
+    team.write(0, ALL, "", b"first");
+    team.run(3);
+    team.replace_disk(0, team.disks[0].copy_files());
+    team.write(0, ALL, "", b"second");
+    team.run(15);
+    let (mut slow, mut quick) = (Token::default(), Token::default());
+    resume(&mut team, 1, &mut slow, 1);
+    team.write(0, ALL, "", b"third");
+    team.run(3);
+    let backup = team.disks[1].snapshot();
+    for _ in 0..3 {
+        team.restart(0);
+        team.write(0, ALL, "", b"later");
+        team.run(3);
+    }
+    resume(&mut team, 0, &mut quick, 1);
+    team.group(&[0, 2]);
+    team.replace_disk(1, backup.copy_files());
+    for token in [slow, quick] {
+        team.nodes[1].set_cursor(team.now, "workers", Some(&token)).unwrap();
+    }
+    let (subscription, start) = team.subscribe(1, ALL, Start::Cursor("workers".into()));
+    let (resumed, _) = team.subscribe(1, ALL, Start::Token(start));
+    assert_eq!([subscription, resumed].map(|it| team.drain(1, it).len()), [0; 2]);
+    team.group(&[0, 1, 2]);
+    team.write(0, ALL, "", b"over");
+    team.run(20);
+    assert_eq!([subscription, resumed].map(|it| first_bytes(&team.drain(1, it))), [[Some(b'o')]; 2]);
+}
+
+#[test]
+fn a_cursor_keeps_the_marks_of_a_type_that_its_node_has_yet_to_get() {
+    let mut team = Script::new(2, None);
+    let added = rille_types::TypeId(team.team.types.len() as u8);
+    let old_types = team.team.types.clone();
+    team.team.types.push(rille_types::TypeDef { name: "added".into(), ..old_types[ALL.index()].clone() });
+    team.restart(0);
+    team.write(0, added, "", b"read");
+    let (subscription, mut token) = team.subscribe(0, added, Start::Token(Token::default()));
+    team.drain(0, subscription).iter().for_each(|event| token.advance(event));
+    let marks: Vec<_> = token.0.iter().map(|(&(_, origin, boot), mark)| (origin, boot, *mark)).collect();
+    team.nodes[1].set_cursor(team.now, "reader", Some(&Token::default())).unwrap();
+    team.nodes[1].defer_marks("reader", "added", &marks);
+    team.write(0, added, "", b"unread");
+    team.run(3);
+    team.restart(1);
+    team.run(10);
+    assert_eq!(team.events(1, added, Start::Cursor("reader".into())), records(["unread"]));
+}
+
+#[test]
+fn many_cursors_take_several_steps_and_still_keep_what_any_has_yet_to_read() {
+    let mut team = Script::new(2, BUDGET);
+    let mut token = Token::default();
+    team.write(0, ALL, "", b"read");
+    resume(&mut team, 0, &mut token, 1);
+    let acknowledge = |team: &mut Script, token: &Token| {
+        for number in 0..3000 {
+            team.nodes[0].set_cursor(team.now, &number.to_string(), Some(token)).unwrap();
+        }
+    };
+    let prune = |team: &mut Script| (0..12).for_each(|_| team.prune(0));
+    acknowledge(&mut team, &token);
+    team.write(0, ALL, "", b"kept");
+    prune(&mut team);
+    assert_eq!(team.history(0, ALL)[..2], [None, Some(b"kept".to_vec())]);
+    // This one comes between two rounds, and before the others in each.
+    team.nodes[0].set_cursor(team.now, "-late", Some(&token)).unwrap();
+    resume(&mut team, 0, &mut token, 1);
+    acknowledge(&mut team, &token);
+    prune(&mut team);
+    assert_eq!(team.history(0, ALL)[..2], [None, Some(b"kept".to_vec())]);
+    team.nodes[0].set_cursor(team.now, "-late", None).unwrap();
+    prune(&mut team);
+    assert!(!team.history(0, ALL).contains(&Some(b"kept".to_vec())));
 }

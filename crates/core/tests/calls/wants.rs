@@ -641,3 +641,60 @@ fn an_early_value_that_follows_an_older_deletion_comes_once_wherever_the_token_i
         assert_eq!(read(&mut team), ["old", "deleted", "new"]);
     }
 }
+
+#[test]
+fn a_token_has_a_mark_for_each_of_many_early_values_until_their_turn_has_passed() {
+    for is_deleted in [false, true] {
+        let mut team = slow_team(2, None);
+        let keys: Vec<_> = (0..1500).map(|number| format!("near/{number}")).collect();
+        let write = |team: &mut Script, payload: &[u8]| {
+            team.write_all(0, LATEST, &Vec::from_iter(keys.iter().map(|key| (&**key, payload)))).unwrap();
+        };
+        write(&mut team, b"old");
+        team.run(10);
+        team.pile_up(0);
+        write(&mut team, b"new");
+        team.try_want(1, LATEST, &[], &["near/"]).unwrap();
+        while team.nodes[1].early_values() < keys.len() {
+            team.step();
+        }
+        let (mut token, mut given) = (Token::default(), 0);
+        for seconds in [1, DRAINED] {
+            team.run(seconds);
+            let subscription;
+            (subscription, token) = team.subscribe(1, LATEST, Start::Token(token));
+            for event in team.drain(1, subscription) {
+                token.advance(&event);
+                given += usize::from(event.record.is_some_and(|it| it.key.starts_with("near/")));
+            }
+            if is_deleted {
+                crate::prefixes::delete_prefix(&mut team, 0, "near/");
+            }
+            team.write(0, LATEST, "last", b"");
+        }
+        let key_marks =
+            token.0.values().filter(|mark| mark.seq == 0 && mark.version >= rille_types::FIRST_VERSION);
+        assert_eq!((given, key_marks.count()), (keys.len(), 0), "deleted: {is_deleted}");
+    }
+}
+
+#[test]
+fn a_want_that_was_not_read_while_very_many_keys_changed_gives_each_change_once() {
+    let mut team = Script::new(2, None);
+    team.run(3);
+    team.group(&[]);
+    let keys: Vec<_> = (0..30_000).map(|number| format!("{number:05}")).collect();
+    let want = team.try_want(0, LATEST, &[], &[""]).unwrap();
+    for (keys, payload) in [(&keys[..], &b"old"[..]), (&keys[10_000..], b"new")] {
+        for batch in keys.chunks(1000) {
+            team.write_all(0, LATEST, &Vec::from_iter(batch.iter().map(|key| (&**key, payload)))).unwrap();
+        }
+        let mut given = Vec::new();
+        for _ in 0..100 {
+            team.step();
+            let values = team.nodes[0].next_wanted(team.now, want, &mut Deferred::default());
+            given.extend(values.into_iter().flat_map(|it| it.records).map(|it| it.key));
+        }
+        assert!(given == keys, "{} of {}", given.len(), keys.len());
+    }
+}

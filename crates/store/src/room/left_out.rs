@@ -46,11 +46,6 @@ impl Store {
         types.filter(|(_, stored)| self.kind_of(stored.number).is_none()).map(left_out).collect()
     }
 
-    /// The number that a type has on the disk, whether or not the team file has it.
-    pub fn stored_type_number(&self, name: &str) -> Option<u16> {
-        Some(table::load::<StoredType>(&self.log, &table::key(table::TYPE, name.as_bytes()))?.number)
-    }
-
     /// Has the `all` types among them count, on their return, as having had any `to`.
     pub(crate) fn doubt_left_out_recipients(&mut self) {
         for LeftOut { stored, .. } in self.left_out() {

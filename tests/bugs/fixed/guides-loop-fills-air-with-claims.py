@@ -47,4 +47,5 @@ time.sleep(4)
 sent, called = radio.shared.sent_bytes, len(calls)
 time.sleep(10)
 kbps = (radio.shared.sent_bytes - sent) * 8 / 10_000
+need(lambda: len(calls) > called, 90, "the rovers have stopped")
 verdict(kbps < 50, f"{len(calls) - called} calls in 10 s took {kbps:.0f} kbit/s, without the frames' headers")
