@@ -98,7 +98,8 @@ pub async fn adopt(bridge: &Bridge, route: &Route, status: &Status) -> Result<()
     Ok(())
 }
 
-/// Removes what was kept under a wrong guess. Publishers then offer their histories again, and time-sensitive messages have expired.
+/// Removes the spool of a wrong guess. Publishers then offer their histories again, and time-sensitive messages have expired.
+/// The ledger stays, since it says which of those were saved before, and may have been deleted since.
 async fn settle_guess(route: &Route, state: &State) -> Result<()> {
     let of_type = |extension| state.file_of_type(&route.topic, &route.kind, extension);
     let (guess, spool) = (of_type("guess"), of_type("spool"));
@@ -111,8 +112,7 @@ async fn settle_guess(route: &Route, state: &State) -> Result<()> {
                 fs::remove_dir_all(spool.path())
                     .with_context(|| format!("cannot remove {}", spool.path().display()))?;
             }
-            let of_topic = ["marks", "type"].map(|extension| state.file(&route.topic, extension));
-            of_topic.into_iter().chain([of_type("ledger")]).for_each(|file| file.remove());
+            state.file(&route.topic, "type").remove();
         }
         guess.remove();
     }
