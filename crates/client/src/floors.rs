@@ -35,9 +35,7 @@ struct Seen {
 impl Floors {
     /// Notes a version. Returns false if it is below the floor.
     pub fn raise(&mut self, kind: &str, key: &str, origin: &str, version: u64) -> bool {
-        if self.deletions.get(kind).and_then(|keys| keys.get(key)).is_some_and(|deleted| version < *deleted)
-            || version < self.of_prefixes(kind, key)
-        {
+        if version < self.of_deletions(kind, key) {
             return false;
         }
         let origin = self.origins.iter().position(|name| name == origin).unwrap_or_else(|| {
@@ -86,6 +84,12 @@ impl Floors {
             retain_under(keys, first, |deleted| *deleted >= version);
         }
         entry(&mut self.prefixes, kind).insert(first.to_owned(), version);
+    }
+
+    /// The highest deletion seen of a key or of its prefixes, or zero.
+    pub fn of_deletions(&self, kind: &str, key: &str) -> u64 {
+        let of_key = self.deletions.get(kind).and_then(|keys| keys.get(key));
+        self.of_prefixes(kind, key).max(of_key.copied().unwrap_or(0))
     }
 
     /// The highest deletion seen of a key's prefixes, or zero.

@@ -100,10 +100,10 @@ impl Client {
         self.take_deletion_receipt(delete.await?)
     }
 
-    /// The highest deletion of a prefix of `key` that this client has seen, or zero.
+    /// The highest deletion of `key` or of a prefix of it that this client has seen, or zero.
     #[doc(hidden)]
-    pub fn prefix_floor(&self, kind: &str, key: &str) -> u64 {
-        self.floors().of_prefixes(kind, key)
+    pub fn deletion_floor(&self, kind: &str, key: &str) -> u64 {
+        self.floors().of_deletions(kind, key)
     }
 
     fn take_deletion_receipt(

@@ -13,8 +13,9 @@
 | Cap the saved time by the taker's clock | It gives the older file whenever that clock is slow. |
 | The origin publishes each forgotten name's time | It is complete, but every name then takes every node's budget for good. |
 | One time for each origin, or for a bucket of names | It passes a fast clock on to other names, and so to the whole team. |
-| A manifest says how far its sender knew each origin whose time is ahead | It would cure the rest, but makes the saved order of a name partial, and changes the manifest. |
 
-**What is left.** A sender that was away from before the fast file until it was forgotten, or has lost `files/` since. That is a known issue.
+**The rest.** That left a sender that was away from before the fast file until it was forgotten, or has lost `files/` since. If the fast file still lay on the recipient's node, the name even gave that.
+Now a manifest names the last known file of each teammate whose times are ahead of its own, and comes after that teammate's files of its name up to there. No time is raised, so no wrong clock spreads.
+The saved order of a name is then partial, so `files/taken` keeps a second slot for it. It costs about 12 bytes in a manifest for each such teammate, and none while the clocks agree.
 
-**Test.** `fast-clock-keeps-forgotten-name`, with `--restart` and `--slow`. `--asleep` is expected to fail.
+**Test.** `fast-clock-keeps-forgotten-name` and its variants. The three with `--asleep` fail on 16cb99f1. They remove the sender's `files/taken`, since it could hear the note by chance.

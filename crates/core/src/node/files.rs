@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rille_store::Stage;
 use rille_types::{NodeId, NodeSet, Time, TypeId};
 
 use super::Node;
@@ -21,6 +22,15 @@ impl Node {
     /// Whether a teammate may have become a voter or member by a change that this disk has lost.
     pub fn may_have_old_roles(&self) -> bool {
         self.store.may_be_promoted(self.store.teammates())
+    }
+
+    /// The team's epoch, unless this disk may lack some of its node's past. After a fault it comes back only as a higher one, or once
+    /// the node has all that any teammate has.
+    pub fn settled_epoch(&self) -> Option<u64> {
+        let is_known = matches!(self.store.hold_stage(), None | Some(Stage::Start))
+            && !self.store.is_behind()
+            && !self.store.is_past_bounded();
+        is_known.then(|| self.store.versions.standing().epoch)
     }
 
     /// Whether this node knows of more records of a bulk stream than it is past.

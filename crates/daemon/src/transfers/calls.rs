@@ -7,7 +7,7 @@ use rille_core::Refusal;
 use tonic::{Result, Status};
 
 use super::Call;
-use super::ids::{is_of, next_id};
+use super::ids::{first_id, is_of, next_id};
 use super::notes::{FileId, Manifest, Source, id_text, name_hash, now_ms};
 use super::worker::Worker;
 use crate::api::{Subject, refusal};
@@ -62,11 +62,11 @@ impl Worker {
         if file.bytes.saturating_add(data.len() as u64) == file.size {
             self.order.admit(&[Subject::of((&file.kind, &file.name))], sent_us, None)?;
         }
-        if !self.uploads.0.contains_key(&file.id) {
+        if !self.uploads.files.contains_key(&file.id) {
             file.id = self.begin_upload(&file)?;
         }
         let (id, upload) =
-            (file.id, self.uploads.0.get_mut(&file.id).expect("it was there, or has just been begun"));
+            (file.id, self.uploads.files.get_mut(&file.id).expect("it was there, or has just been begun"));
         if upload.size != file.size || file.bytes.saturating_add(data.len() as u64) > file.size {
             return Err(Status::invalid_argument("the piece does not fit the file's size"));
         }
@@ -74,7 +74,7 @@ impl Worker {
         if let Ok(None) = appended {
             return Ok(Transfer { bytes: upload.bytes, state: State::Uploading.into(), ..file });
         }
-        self.uploads.0.remove(&id);
+        self.uploads.files.remove(&id);
         let sent = appended.and_then(|sha256| self.finish_upload(file, sha256.expect("it is whole")));
         if sent.as_ref().ok() != Some(&id) {
             let _ = self.shelf.remove_all(id);
@@ -84,7 +84,7 @@ impl Worker {
 
     /// Whether a piece of this file would begin an upload, given room.
     pub fn would_begin(&self, file: &Transfer) -> bool {
-        !self.uploads.0.contains_key(&file.id)
+        !self.uploads.files.contains_key(&file.id)
             && self.manifest(file.id).is_none()
             && self.check(&file.kind, &file.name).and_then(|()| self.check_sendable(&file.kind)).is_ok()
     }
@@ -119,15 +119,21 @@ impl Worker {
                 "too many files are being given to the node; give fewer at once",
             ));
         }
-        let random = getrandom::u32().map_err(|error| Status::internal(error.to_string()))?;
+        let random = getrandom::u64().map_err(|error| Status::internal(error.to_string()))?;
         let me = self.shared.identity.me;
         let own = self
             .catalog
             .manifests
             .iter()
             .filter(|(id, (it, _))| is_of(**id, me) && it.origin == self.catalog.me);
-        let last = self.last_id.or_else(|| own.max_by_key(|(_, (it, _))| it.rank()).map(|(id, _)| *id));
-        let id = *self.last_id.insert(next_id(me, last, random));
+        let noted = || own.max_by_key(|(_, (it, _))| it.rank()).map(|(id, (it, _))| (*id, it.epoch));
+        let epoch = self.catalog.settled_epoch();
+        let id = match self.last_id.or_else(noted) {
+            // No disk has been lost since, or this boot has begun the series for that.
+            Some((last, then)) if then == epoch || then.is_none() => next_id(me, last, random),
+            last => first_id(me, last.map(|(last, _)| last), random),
+        };
+        self.last_id = Some((id, epoch));
         self.uploads.begin(&self.shelf, id, file.size).map_err(disk_failure)?;
         Ok(id)
     }
@@ -142,7 +148,8 @@ impl Worker {
         let own = [self.catalog.cancelled_ms, self.catalog.latest_ms, self.sender.latest_ms];
         let known = rivals.chain(taken).chain(own).fold(0, u64::max);
         let (origin, sent_ms) = (self.catalog.me.clone(), now_ms().max(known.saturating_add(1)));
-        let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch: None };
+        let (epoch, follows) = (None, self.catalog.ahead_of(sent_ms));
+        let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch, follows };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
         let is_awaited = |file: &Transfer| {
             file.recipients.iter().all(|it| {
@@ -152,7 +159,8 @@ impl Worker {
         let is_same = |file: &Transfer| {
             self.sender.files.get(&file.id).is_some_and(|it| {
                 it.manifest.sent_ms > self.catalog.cancelled_ms
-                    && Manifest { sent_ms, epoch: None, ..it.manifest.clone() } == manifest
+                    && Manifest { sent_ms, epoch, follows: manifest.follows.clone(), ..it.manifest.clone() }
+                        == manifest
             })
         };
         // Any later file of that name may have taken it from the last, also one that is cancelled or that the log has lost.
@@ -160,8 +168,8 @@ impl Worker {
         let is_sound = |file: &Transfer| self.shelf.checksum(file.id).is_ok_and(|found| found == sha256);
         match last.and_then(|id| self.list_one(id)).filter(|it| is_same(it) && is_awaited(it) && is_sound(it))
         {
-            Some(last) => self.sender.renew(&self.shelf, last.id, manifest).map(|()| last.id),
-            None => self.sender.add(&self.shelf, id, manifest).map(|()| id),
+            Some(last) => self.sender.renew(&self.catalog, &self.shelf, last.id, manifest).map(|()| last.id),
+            None => self.sender.add(&self.catalog, &self.shelf, id, manifest).map(|()| id),
         }
     }
 
@@ -169,12 +177,9 @@ impl Worker {
     fn give_piece(&mut self, request: &FileRequest) -> Result<Option<FilePiece>> {
         self.check(&request.kind, &request.name)?;
         let (me, name) = (&self.catalog.me, &request.name);
-        let is_left_out = |def: &rille_types::TypeDef| {
-            def.to.zip(self.catalog.team.node_id(me)).is_some_and(|(to, me)| !to.contains(me))
-        };
         let file = self.named(request).into_iter().rfind(|file| file.origin != *me && !file.superseded);
         let is_here = file.as_ref().is_some_and(|file| file.state() == State::Whole);
-        if !is_here && self.catalog.file_type(&request.kind).is_some_and(is_left_out) {
+        if !is_here && self.catalog.leaves_me_out(&request.kind) {
             if self.catalog.doubts_settings() {
                 return Ok(None);
             }

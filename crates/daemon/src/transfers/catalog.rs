@@ -10,8 +10,8 @@ use rille_client::{Client, Record, Status, check_file_name};
 use rille_types::{FILE_NOTES, NodeId, NodeSet, Role, Roles, Team, TypeDef, TypeId, Version, epoch_of};
 
 use super::askers::Askers;
-use super::ids::{ids_under, is_of, widest_block};
-use super::notes::{CANCELLED, FileId, Manifest, Note, Progress, Source, encode, id_text, parse_id};
+use super::ids::{ids_after, ids_under, is_of, widest_block};
+use super::notes::{CANCELLED, FileId, Manifest, Note, Place, Progress, Source, id_text, parse_id};
 use super::table::{OfFile, Table};
 use crate::shared::Shared;
 
@@ -46,6 +46,8 @@ pub struct Catalog {
     pub cancelled_ms: u64,
     /// The highest time of this node's files.
     pub latest_ms: u64,
+    /// For each teammate, the last of its files, and the highest time of any.
+    latest_of: BTreeMap<String, (Place, u64)>,
     pub askers: Askers,
 }
 
@@ -62,6 +64,7 @@ impl Catalog {
             heard_at: BTreeMap::new(),
             news: BTreeSet::new(),
             latest_ms: 0,
+            latest_of: BTreeMap::new(),
             askers: Askers::default(),
             team,
             me,
@@ -78,9 +81,7 @@ impl Catalog {
         if record.key == CANCELLED {
             self.cancelled_ms = self.cancelled_ms.max(postcard::from_bytes(&record.payload).ok()?);
         }
-        // A recipient's note of 0.6.0 lacks the last three fields. What is left over is ignored.
-        let note = postcard::from_bytes(&[&record.payload[..], &[0; 3]].concat()).ok()?;
-        let id = parse_id(&record.key)?;
+        let (note, id) = (Note::decode(&record.payload)?, parse_id(&record.key)?);
         if let Note::Manifest(Manifest { kind, name, origin, .. }, _) = &note {
             let is_first = self.manifests.get(&id).is_none_or(|(known, _)| known.origin == *origin);
             let is_sound = *origin == record.id.origin
@@ -94,7 +95,7 @@ impl Catalog {
 
     /// Saves a note of this node's.
     pub async fn write(&mut self, id: FileId, note: Note) -> rille_client::Result<()> {
-        let receipt = self.client.write(FILE_NOTES, &id_text(id), encode(&note)).await?;
+        let receipt = self.client.write(FILE_NOTES, &id_text(id), note.encode()).await?;
         self.enter(id, &receipt.id.origin, receipt.version, note);
         Ok(())
     }
@@ -105,7 +106,8 @@ impl Catalog {
         Some(notes.into_iter().filter_map(|note| self.learn(&note).map(|_| note.id.origin)).collect())
     }
 
-    /// Deletes every node's notes on some own files: by prefix where a block has no other file, listed or `unlisted`.
+    /// Deletes every node's notes on some own files: by prefix where a block has no other file, listed or `unlisted`,
+    /// and its series has gone on beyond it. One that a lost disk has cut off may have files of which only a carrier knows.
     pub async fn delete(
         &mut self,
         mut ids: BTreeSet<FileId>,
@@ -114,7 +116,10 @@ impl Catalog {
         while let Some(&id) = ids.first() {
             let is_kept = |block: RangeInclusive<FileId>| {
                 let mut listed = self.manifests.range(block.clone());
-                listed.any(|(id, _)| !ids.contains(id)) || unlisted.range(block).next().is_some()
+                let mut later = self.manifests.range(ids_after(*block.end()));
+                listed.any(|(id, _)| !ids.contains(id))
+                    || unlisted.range(block).next().is_some()
+                    || !later.any(|(_, (file, _))| file.origin == self.me)
             };
             let is_ordered = self.team.node_id(&self.me).is_some_and(|me| is_of(id, me));
             let block = match widest_block(id, is_kept).filter(|_| is_ordered) {
@@ -137,9 +142,9 @@ impl Catalog {
             .chain(self.progress.range(ids).map(|(id, _)| *id))
     }
 
-    /// Whether a [read](Self::read) has shown that a prefix of an own file's id was deleted after it was sent.
+    /// Whether a [read](Self::read) has shown that an own file's notes were deleted after it was sent.
     pub fn is_swept(&self, id: FileId, file: &Manifest) -> bool {
-        let deletion = Version::from(self.client.prefix_floor(FILE_NOTES, &id_text(id)));
+        let deletion = Version::from(self.client.deletion_floor(FILE_NOTES, &id_text(id)));
         (deletion.epoch(), deletion.wall_ms()) > file.rank()
     }
 
@@ -244,6 +249,22 @@ impl Catalog {
         names.filter(move |name| *name != origin)
     }
 
+    /// What a file with this time [follows](Manifest::follows).
+    pub fn ahead_of(&self, sent_ms: u64) -> Vec<Place> {
+        self.latest_of.values().filter(|(_, latest_ms)| *latest_ms >= sent_ms).map(|it| it.0).collect()
+    }
+
+    /// See [`rille_core::Node::settled_epoch`].
+    pub fn settled_epoch(&self) -> Option<u64> {
+        self.shared.with_boot(|boot, _| boot.node.settled_epoch()).ok().flatten()
+    }
+
+    /// Whether a type has a `to` that does not name this node.
+    pub fn leaves_me_out(&self, kind: &str) -> bool {
+        let to = self.file_type(kind).and_then(|def| def.to);
+        to.is_some_and(|to| !to.contains(self.shared.identity.me))
+    }
+
     /// Whether the team may have another `to` than this node by now.
     pub fn doubts_settings(&self) -> bool {
         self.shared.with_boot(|boot, _| boot.node.settings_doubt().is_some()).unwrap_or(true)
@@ -288,10 +309,14 @@ impl Catalog {
         self.news.insert(id);
         match note {
             Note::Manifest(mut manifest, source) => {
+                manifest.epoch.get_or_insert(epoch_of(version));
                 if origin == self.me {
                     self.latest_ms = self.latest_ms.max(manifest.sent_ms);
+                } else {
+                    let place = Place::of(&manifest);
+                    let (last, latest_ms) = self.latest_of.entry(origin.into()).or_insert((place, 0));
+                    (*last, *latest_ms) = (place.max(*last), manifest.sent_ms.max(*latest_ms));
                 }
-                manifest.epoch.get_or_insert(epoch_of(version));
                 self.versions.insert(id, version);
                 self.manifests.insert(id, (manifest, source));
             }

@@ -1,11 +1,12 @@
 //! Works out the state of each file that this node knows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rille_client::Transfer;
 use rille_client::proto::transfer::{Recipient, State};
 
 use super::notes::{FileId, Manifest, Source};
+use super::order::oldest_first;
 use super::sender::is_delivered;
 use super::worker::Worker;
 
@@ -57,18 +58,7 @@ impl Worker {
 
     /// Oldest first.
     pub fn in_order(&self, ids: BTreeSet<FileId>) -> Vec<FileId> {
-        let mut chosen: Vec<_> =
-            ids.into_iter().filter_map(|id| self.manifest(id).map(|it| (it.sent_ms, id, it))).collect();
-        chosen.sort_by_key(|(_, _, manifest)| manifest.rank());
-        // No file counts as sent before an earlier one of its origin.
-        let mut latest_ms = BTreeMap::new();
-        for (sent_ms, _, manifest) in &mut chosen {
-            let latest_ms = latest_ms.entry(&manifest.origin).or_default();
-            *latest_ms = manifest.sent_ms.max(*latest_ms);
-            *sent_ms = *latest_ms;
-        }
-        chosen.sort_by_key(|(sent_ms, ..)| *sent_ms);
-        chosen.into_iter().map(|(_, id, _)| id).collect()
+        oldest_first(ids.into_iter().filter_map(|id| Some((id, self.manifest(id)?))).collect())
     }
 
     /// `None` unless this node is the file's origin or a recipient. A cancelled file is listed only where it has all arrived.

@@ -23,6 +23,7 @@ mod ids;
 mod listing;
 mod names;
 mod notes;
+mod order;
 mod orphans;
 mod receiver;
 mod repair;
@@ -37,6 +38,7 @@ mod worker;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use rille_client::Transfer;
 use rille_client::proto::{FilePiece, FileRequest};
@@ -76,7 +78,7 @@ impl Call {
 #[derive(Clone, Default)]
 pub struct Transfers {
     /// `None` in a team without files, which has no such thread.
-    calls: Option<mpsc::Sender<Call>>,
+    calls: Option<mpsc::Sender<(Instant, Call)>>,
     stopping: CancellationToken,
     thread: TaskTracker,
 }
@@ -129,7 +131,7 @@ impl Transfers {
         let no_files = || Status::invalid_argument("no type of the team file has `files = true`");
         let (answer, answered) = oneshot::channel();
         // If the thread has ended, that drops the answer.
-        let _ = self.calls.as_ref().ok_or_else(no_files)?.send(call(answer)).await;
+        let _ = self.calls.as_ref().ok_or_else(no_files)?.send((Instant::now(), call(answer))).await;
         answered.await.map_err(|_| Status::unavailable("the node is restarting"))?
     }
 }

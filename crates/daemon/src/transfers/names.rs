@@ -11,8 +11,7 @@ use rille_client::Transfer;
 use rille_client::proto::transfer::State;
 use tokio::task::coop::consume_budget;
 
-use super::notes::{FileId, name_hash, now_ms};
-use super::taken::Place;
+use super::notes::{FileId, Place, name_hash, now_ms};
 use super::worker::Worker;
 
 impl Worker {
@@ -28,9 +27,10 @@ impl Worker {
             files.iter().filter(|file| self.is_taken(file)).map(|file| (name(file), place(file))).collect();
         // The list orders files better while it has the one that was taken.
         let is_before_forgotten = |file: &Transfer| {
-            let last = self.receiver.taken.last(name_hash(&file.kind, &file.name));
-            last.zip(place(file)).is_some_and(|(last, it)| last.is_after(it))
-                && !known.contains(&(name(file), last))
+            self.receiver.taken.last(name_hash(&file.kind, &file.name)).any(|last| {
+                self.manifest(file.id).is_some_and(|it| last.is_after(Place::of(it)) && !it.follows(last))
+                    && !known.contains(&(name(file), Some(last)))
+            })
         };
         let mut passed = BTreeSet::new();
         for file in files.into_iter().rev() {

@@ -35,7 +35,27 @@ pub enum Note {
     Progress(Progress),
 }
 
-/// What a file is. Only its time and epoch change, if it is sent again.
+impl Note {
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::Manifest(manifest, _) if !manifest.follows.is_empty() => encode(&(self, &manifest.follows)),
+            _ => encode(self),
+        }
+    }
+
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        // A recipient's note of 0.6.0 lacks the last three fields. What is left over is ignored.
+        match postcard::take_from_bytes(&[payload, &[0; 3]].concat()).ok()? {
+            (Self::Manifest(manifest, source), rest) => Some(Self::Manifest(
+                Manifest { follows: postcard::from_bytes(rest).ok()?, ..manifest },
+                source,
+            )),
+            (progress, _) => Some(progress),
+        }
+    }
+}
+
+/// What a file is. Only its time, its epoch and what it follows change, if it is sent again.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub kind: String,
@@ -50,6 +70,32 @@ pub struct Manifest {
     /// The epoch in the version of the origin's first note, which leaves it out. An origin that has forgotten its files with a
     /// disk starts a new one.
     pub epoch: Option<u64>,
+    /// For each teammate whose times were ahead of this one, the last of its files that the origin knew of. Those may since have been
+    /// forgotten, so no time can be sure to outrank them. It is encoded at the end of a note or a state, where 0.8.0 had nothing.
+    #[serde(skip)]
+    pub follows: Vec<Place>,
+}
+
+/// As much of a manifest as orders the files of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// The CRC-32 of its name.
+    pub origin: u32,
+    pub rank: (u64, u64),
+}
+
+impl Place {
+    pub fn of(file: &Manifest) -> Self {
+        Self { origin: crc32fast::hash(file.origin.as_bytes()), rank: file.rank() }
+    }
+
+    pub fn sent_ms(self) -> u64 {
+        self.rank.1
+    }
+
+    pub fn is_after(self, other: Self) -> bool {
+        if self.origin == other.origin { self.rank > other.rank } else { self.sent_ms() > other.sent_ms() }
+    }
 }
 
 impl Manifest {
@@ -60,6 +106,11 @@ impl Manifest {
     /// Its place among its origin's files. Those that have no note yet come last.
     pub fn rank(&self) -> (u64, u64) {
         (self.epoch.unwrap_or(u64::MAX), self.sent_ms)
+    }
+
+    /// Whether it is known to have been sent after a teammate's file, whatever their times say.
+    pub fn follows(&self, other: Place) -> bool {
+        self.follows.iter().any(|last| last.origin == other.origin && last.rank >= other.rank)
     }
 
     /// The type of its chunks and markers.

@@ -32,6 +32,16 @@ impl Worker {
 
     /// At each tick: answers the losses that are new here, and gives up what cannot come.
     pub async fn settle_orphans(&mut self) -> Result<()> {
+        // A revision may make this node a recipient again, so such a file is not lost. It then starts anew.
+        if !self.catalog.doubts_settings() {
+            let left_out = self.receiver.files.iter().filter(|(_, file)| {
+                matches!(file.stage, Stage::Receiving | Stage::NoRoom)
+                    && self.catalog.leaves_me_out(&file.manifest.kind)
+            });
+            for id in Vec::from_iter(left_out.map(|(id, _)| *id)) {
+                self.receiver.drop_unless_whole(&self.shelf, id)?;
+            }
+        }
         let still = self.orphans().filter(|(id, _)| self.catalog.unheard_since_loss(*id).next().is_none());
         let since = |(id, file): (FileId, &Incoming)| {
             let known = self.still.get(&id).filter(|(bytes, _)| *bytes == file.bytes());

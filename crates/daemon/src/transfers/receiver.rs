@@ -323,7 +323,7 @@ impl Receiver {
         Ok(())
     }
 
-    fn drop_unless_whole(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
+    pub fn drop_unless_whole(&mut self, shelf: &Shelf, id: FileId) -> Result<()> {
         if self
             .files
             .get(&id)

@@ -13,7 +13,9 @@ impl Worker {
             return Ok(());
         };
         match (self.shelf.has_bytes(id)?, manifest.origin == self.catalog.me) {
-            (true, true) if *source == Source::Kept => self.sender.add(&self.shelf, id, manifest.clone())?,
+            (true, true) if *source == Source::Kept => {
+                self.sender.add(&self.catalog, &self.shelf, id, manifest.clone())?
+            }
             (true, false) => {
                 // Nothing tells any longer whether a program has had a later file of its name.
                 let is_superseded =

@@ -59,7 +59,8 @@ impl Worker {
         let free = loop {
             let free = self.shared.with_boot(|boot, _| boot.node.free_space()).unwrap_or_default();
             let is_short = self.uploads.is_full() || free.start < need;
-            if !is_short || !self.uploads.drop_idlest(&self.shelf) {
+            let may_fit = need <= free.end.saturating_add(self.uploads.idle_bytes());
+            if !is_short || !may_fit || !self.uploads.drop_idlest(&self.shelf) {
                 break free;
             }
         };

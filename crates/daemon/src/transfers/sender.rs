@@ -49,6 +49,12 @@ pub struct Outgoing {
     pub is_cancelled: bool,
     /// Whether it has been delivered, and its bytes have made room for the note that says so.
     pub is_emptied: bool,
+    /// The [settled epoch](Catalog::settled_epoch) when it was last sent. It is encoded at the end of the state.
+    #[serde(skip)]
+    pub accepted_in: Option<u64>,
+    /// Whether a program has sent it since the folder was read, so that it cannot be from a backup.
+    #[serde(skip)]
+    is_fresh: bool,
 }
 
 impl OfFile for Outgoing {
@@ -74,7 +80,18 @@ impl Outgoing {
             is_unsaved: false,
             is_cancelled: false,
             is_emptied: false,
+            accepted_in: None,
+            is_fresh: false,
         }
+    }
+
+    fn accepted(self, catalog: &Catalog) -> Self {
+        Self { accepted_in: catalog.settled_epoch(), is_fresh: self.manifest.epoch.is_none(), ..self }
+    }
+
+    /// Whether the team has its note, as it was last sent.
+    fn is_noted(&self, catalog: &Catalog, id: FileId) -> bool {
+        catalog.manifests.get(&id).is_some_and(|(noted, _)| noted.sent_ms >= self.manifest.sent_ms)
     }
 
     /// Saves the epoch of its note before a later file gets one. If the log is lost, a file without an epoch counts as the last.
@@ -144,8 +161,8 @@ impl Refused {
 
 impl Sender {
     /// Takes on a file whose bytes are fsynced.
-    pub fn add(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
-        self.keep(shelf, id, Outgoing::new(manifest))
+    pub fn add(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
+        self.keep(shelf, id, Outgoing::new(manifest).accepted(catalog))
     }
 
     fn keep(&mut self, shelf: &Shelf, id: FileId, file: Outgoing) -> Result<()> {
@@ -161,13 +178,13 @@ impl Sender {
     }
 
     /// Gives a file that is sent again its new time, since a teammate may have sent another of its name meanwhile.
-    pub fn renew(&mut self, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
+    pub fn renew(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
         let mut file = Outgoing { manifest, ..self.files[&id].clone() };
         // A recipient may have taken it, and could ask again only by a carrier.
         if file.manifest.carry && !file.manifest.offered && file.queue.is_empty() {
             file = Outgoing { pass: file.pass.wrapping_add(1), ..Outgoing::new(file.manifest) };
         }
-        self.keep(shelf, id, file)
+        self.keep(shelf, id, file.accepted(catalog))
     }
 
     /// Durably cancels a file, also one that has ended: its recipients may have yet to take it by its name.
@@ -212,7 +229,11 @@ impl Sender {
         let file = self.files.get_mut(&id).expect("only files that are here are unsettled");
         let is_delivered = is_surely_delivered(catalog, id, &file.manifest).await?;
         // The folder may be a backup, and the log may have yet to regain the note of the file's end.
-        if file.manifest.epoch.is_some() && catalog.source(id).is_none() && catalog.read(id).await.is_none() {
+        if !file.is_fresh && !file.is_noted(catalog, id) && catalog.read(id).await.is_none() {
+            // If no neighbour has that, the new epoch must not put it after the files that were sent since.
+            if file.manifest.epoch.is_none() && file.accepted_in.is_some() {
+                (file.manifest.epoch, file.is_unsaved) = (file.accepted_in, true);
+            }
             return Ok(());
         }
         if catalog.source(id).is_none() && catalog.is_swept(id, &file.manifest) {
@@ -258,6 +279,7 @@ impl Sender {
                 shelf.empty(id)?;
             }
             written?;
+            file.is_fresh = false;
             file.take_epoch(catalog, shelf, id)?;
         }
         if file.is_cancelled || is_delivered {

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::notes::{FileId, encode, id_text, parse_id};
+use super::notes::{FileId, Place, encode, id_text, parse_id};
 use super::receiver::Incoming;
 use super::sender::Outgoing;
 use crate::directory::{create_dir, replace_file};
@@ -170,15 +170,25 @@ fn remove(path: PathBuf) -> Result<bool> {
 }
 
 fn checked(saved: &Saved) -> Vec<u8> {
-    let state = encode(saved);
+    let state = match saved {
+        Saved::Outgoing(file) => encode(&(saved, &file.manifest.follows, file.accepted_in)),
+        Saved::Incoming(file) => encode(&(saved, &file.manifest.follows, None::<u64>)),
+    };
     [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat()
 }
 
 pub fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
     let (checksum, state) = checked.split_first_chunk()?;
     // A state of 0.6.0 lacks the last flags. Without its bytes, an outgoing file, whose first byte is 0, was cancelled.
-    // What is left over is ignored.
-    postcard::from_bytes(&[state, &[u8::from(!has_bytes && state.first() == Some(&0)), 0]].concat())
-        .ok()
-        .filter(|_| u32::from_le_bytes(*checksum) == crc32fast::hash(state))
+    let flags = [u8::from(!has_bytes && state.first() == Some(&0)), 0];
+    let padded = [state, &flags].concat();
+    let (mut saved, rest) = postcard::take_from_bytes(&padded).ok()?;
+    // One of 0.8.0 ends there.
+    let (follows, accepted_in): (Vec<Place>, _) =
+        if rest.len() > flags.len() { postcard::from_bytes(rest).ok()? } else { Default::default() };
+    match &mut saved {
+        Saved::Outgoing(file) => (file.manifest.follows, file.accepted_in) = (follows, accepted_in),
+        Saved::Incoming(file) => file.manifest.follows = follows,
+    }
+    (u32::from_le_bytes(*checksum) == crc32fast::hash(state)).then_some(saved)
 }

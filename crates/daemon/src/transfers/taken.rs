@@ -3,7 +3,8 @@
 //! A later file of that name must outrank it, on whichever node it was taken. So a node also keeps the latest time
 //! that it has seen for a name, if that is *ahead* of its own clock.
 //!
-//! `files/taken` has a slot for each of those, which is overwritten in place.
+//! `files/taken` has a slot for each of those, which is overwritten in place. A file that [follows](Manifest::follows) one with a
+//! later time gets a slot beside that one's, since each outranks files that the other does not.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,7 +13,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use anyhow::{Context, Result};
 
-use super::notes::{Manifest, NameHash};
+use super::notes::{Manifest, NameHash, Place};
 use super::shelf::Shelf;
 use crate::directory::create_dir;
 
@@ -20,32 +21,10 @@ pub const FILE: &str = "taken";
 /// No slot lies across two sectors.
 const SLOT_BYTES: usize = 32;
 
-/// As much of a manifest as orders the files of a name.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
-    /// The CRC-32 of its name.
-    origin: u32,
-    rank: (u64, u64),
-}
-
-impl Place {
-    pub fn of(file: &Manifest) -> Self {
-        Self { origin: crc32fast::hash(file.origin.as_bytes()), rank: file.rank() }
-    }
-
-    fn sent_ms(self) -> u64 {
-        self.rank.1
-    }
-
-    pub fn is_after(self, other: Self) -> bool {
-        if self.origin == other.origin { self.rank > other.rank } else { self.sent_ms() > other.sent_ms() }
-    }
-}
-
 #[derive(Default)]
 pub struct Taken {
-    /// Each with its slot.
-    last: BTreeMap<NameHash, (usize, Place)>,
+    /// By name and slot.
+    last: BTreeMap<(NameHash, usize), Place>,
     slots: usize,
 }
 
@@ -59,36 +38,41 @@ impl Taken {
         let (slots, _) = bytes.as_chunks();
         let sound = slots.iter().enumerate().filter_map(|(slot, bytes)| Some((slot, decode(bytes)?)));
         Ok(Self {
-            last: sound.map(|(slot, (name, place))| (name, (slot, place))).collect(),
+            last: sound.map(|(slot, (name, place))| ((name, slot), place)).collect(),
             slots: slots.len(),
         })
     }
 
-    pub fn last(&self, name: NameHash) -> Option<Place> {
-        self.last.get(&name).map(|(_, place)| *place)
+    pub fn last(&self, name: NameHash) -> impl Iterator<Item = Place> {
+        self.slots_of(name).map(|(_, place)| place)
+    }
+
+    fn slots_of(&self, name: NameHash) -> impl Iterator<Item = (usize, Place)> {
+        self.last.range((name, 0)..=(name, usize::MAX)).map(|((_, slot), place)| (*slot, *place))
     }
 
     /// The time that a new file of this name must pass.
     pub fn latest_ms(&self, name: NameHash) -> Option<u64> {
-        [name, ahead(name)].into_iter().filter_map(|name| self.last(name)).map(Place::sent_ms).max()
+        [name, ahead(name)].into_iter().flat_map(|name| self.last(name)).map(Place::sent_ms).max()
     }
 
     /// Durably notes that a program has had a file.
     pub fn note(&mut self, shelf: &Shelf, file: &Manifest) -> Result<()> {
-        self.raise(shelf, file.name_hash(), Place::of(file), true)
+        let (name, place) = (file.name_hash(), Place::of(file));
+        let is_last = self.last(name).all(|last| place.is_after(last) || file.follows(last));
+        if is_last { self.raise(shelf, name, place, true) } else { Ok(()) }
     }
 
     /// Notes a file that is ahead of the clock. That needs no fsync, since its manifest outlasts the kernel's cache.
     pub fn note_ahead(&mut self, shelf: &Shelf, file: &Manifest) -> Result<()> {
-        self.raise(shelf, ahead(file.name_hash()), Place { origin: 0, rank: (0, file.sent_ms) }, false)
+        let (name, place) = (ahead(file.name_hash()), Place { origin: 0, rank: (0, file.sent_ms) });
+        let is_last = self.last(name).all(|last| place.is_after(last));
+        if is_last { self.raise(shelf, name, place, false) } else { Ok(()) }
     }
 
     fn raise(&mut self, shelf: &Shelf, name: NameHash, place: Place, syncs: bool) -> Result<()> {
-        let slot = match self.last.get(&name) {
-            Some((_, last)) if !place.is_after(*last) => return Ok(()),
-            Some((slot, _)) => *slot,
-            None => self.slots,
-        };
+        let passed = self.slots_of(name).filter(|(_, last)| place.is_after(*last));
+        let slot = passed.min_by_key(|(_, last)| last.origin != place.origin).map_or(self.slots, |it| it.0);
         create_dir(&shelf.0, 0o700)?;
         let path = shelf.0.join(FILE);
         let write = || {
@@ -100,7 +84,7 @@ impl Taken {
             if slot == 0 { File::open(&shelf.0)?.sync_all() } else { Ok(()) }
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
-        self.last.insert(name, (slot, place));
+        self.last.insert((name, slot), place);
         self.slots = self.slots.max(slot + 1);
         Ok(())
     }

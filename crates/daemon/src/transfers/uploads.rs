@@ -23,6 +23,7 @@ pub struct Upload {
     checksum: Sha256,
     pub size: u64,
     pub bytes: u64,
+    /// When its last piece was answered.
     touched: Instant,
 }
 
@@ -32,42 +33,59 @@ impl Upload {
         self.file.write_all(data)?;
         self.checksum.update(data);
         let before = self.bytes;
-        (self.bytes, self.touched) = (before + data.len() as u64, Instant::now());
+        self.bytes += data.len() as u64;
         let is_whole = self.bytes == self.size;
         if is_whole || before / UNSYNCED_BYTES != self.bytes / UNSYNCED_BYTES {
             self.file.sync_data()?;
         }
+        self.touched = Instant::now();
         Ok(is_whole.then(|| self.checksum.clone().finalize().into()))
     }
 }
 
 #[derive(Default)]
-pub struct Uploads(pub BTreeMap<FileId, Upload>);
+pub struct Uploads {
+    pub files: BTreeMap<FileId, Upload>,
+    /// Every piece that had come by then has been taken. A pause ends there, since a later piece may be waiting for the node.
+    pub served_until: Option<Instant>,
+}
 
 impl Uploads {
     pub fn is_full(&self) -> bool {
-        self.0.len() >= MOST
+        self.files.len() >= MOST
     }
 
     pub fn begin(&mut self, shelf: &Shelf, id: FileId, size: u64) -> Result<()> {
         let file = shelf.make(id, size).inspect_err(|_| drop(shelf.remove_all(id)))?;
-        self.0.insert(id, Upload { file, checksum: Sha256::new(), size, bytes: 0, touched: Instant::now() });
+        self.files
+            .insert(id, Upload { file, checksum: Sha256::new(), size, bytes: 0, touched: Instant::now() });
         Ok(())
+    }
+
+    fn paused_for(&self, time: Duration) -> impl Iterator<Item = (&FileId, &Upload)> {
+        self.files.iter().filter(move |(_, upload)| Some(upload.touched + time) < self.served_until)
+    }
+
+    /// The most bytes that [dropping](Self::drop_idlest) would free.
+    pub fn idle_bytes(&self) -> u64 {
+        self.paused_for(PATIENCE_IN_NEED).map(|(_, upload)| upload.size).sum()
     }
 
     /// Drops the one that has paused for longest, for the sake of another. Returns whether it has.
     pub fn drop_idlest(&mut self, shelf: &Shelf) -> bool {
-        let idlest = self.0.iter().min_by_key(|(_, upload)| upload.touched);
-        let Some((&id, _)) = idlest.filter(|(_, upload)| upload.touched.elapsed() > PATIENCE_IN_NEED) else {
+        let Some((&id, _)) = self.paused_for(PATIENCE_IN_NEED).min_by_key(|(_, upload)| upload.touched)
+        else {
             return false;
         };
-        self.0.remove(&id);
+        self.files.remove(&id);
         shelf.remove_all(id).is_ok()
     }
 
     pub fn drop_abandoned(&mut self, shelf: &Shelf) -> Result<()> {
-        self.0
-            .extract_if(.., |_, upload| upload.touched.elapsed() > PATIENCE)
-            .try_for_each(|(id, _)| shelf.remove_all(id))
+        let abandoned = Vec::from_iter(self.paused_for(PATIENCE).map(|(id, _)| *id));
+        abandoned.into_iter().try_for_each(|id| {
+            self.files.remove(&id);
+            shelf.remove_all(id)
+        })
     }
 }

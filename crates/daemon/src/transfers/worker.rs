@@ -31,6 +31,9 @@ const TICK: Duration = Duration::from_secs(1);
 /// A review visits every file, for what time, roles and room have changed. With more files than this, it skips ticks.
 const REVIEWED_IN_TICK: usize = 2000;
 
+/// Each with the time at which it came.
+type Calls = mpsc::Receiver<(std::time::Instant, Call)>;
+
 pub struct Worker {
     pub shared: Arc<Shared>,
     pub catalog: Catalog,
@@ -38,8 +41,8 @@ pub struct Worker {
     pub sender: Sender,
     pub receiver: Receiver,
     pub uploads: Uploads,
-    /// That of the last upload that this has begun.
-    pub last_id: Option<FileId>,
+    /// That of the last upload that this has begun, and the [settled epoch](Catalog::settled_epoch) then.
+    pub last_id: Option<(FileId, Option<u64>)>,
     /// The files whose states are damaged, until their manifests are here.
     pub damaged: BTreeSet<FileId>,
     pub room_waits: Vec<RoomWait>,
@@ -61,7 +64,7 @@ pub struct Worker {
 }
 
 /// Works until it is cancelled. If the node or the folder cannot be read, it starts again from the disk.
-pub async fn run(shared: Arc<Shared>, mut calls: mpsc::Receiver<Call>) {
+pub async fn run(shared: Arc<Shared>, mut calls: Calls) {
     let mut last_cause = String::new();
     loop {
         let Err(error) = Worker::new(shared.clone()).serve(&mut calls).await else { return };
@@ -71,7 +74,7 @@ pub async fn run(shared: Arc<Shared>, mut calls: mpsc::Receiver<Call>) {
             tracing::warn!("{cause}");
         }
         let retry_at = Instant::now() + TICK;
-        while let Ok(Some(call)) = timeout_at(retry_at, calls.recv()).await {
+        while let Ok(Some((_, call))) = timeout_at(retry_at, calls.recv()).await {
             call.refuse(tonic::Status::unavailable(&cause));
         }
     }
@@ -105,7 +108,7 @@ impl Worker {
         }
     }
 
-    async fn serve(&mut self, calls: &mut mpsc::Receiver<Call>) -> Result<()> {
+    async fn serve(&mut self, calls: &mut Calls) -> Result<()> {
         let boot_of = |shared: &Shared| shared.with_boot(|boot, _| boot.id).ok();
         let boot = boot_of(&self.shared);
         let (mut notes, mut chunks) = self.open().await?;
@@ -114,7 +117,8 @@ impl Worker {
             let turn = self.sender.next_turn(&self.catalog).filter(|_| self.failure.is_none());
             let outcome = tokio::select! {
                 call = calls.recv() => {
-                    let Some(call) = call else { return Ok(()) };
+                    let Some((queued_at, call)) = call else { return Ok(()) };
+                    self.uploads.served_until = Some(queued_at);
                     if matches!(call, Call::List(..) | Call::Remove(..) | Call::Send(FilePiece { file: Some(Transfer { id: 0, .. }), .. }, _)) {
                         self.refresh().await?;
                     }
@@ -136,6 +140,9 @@ impl Worker {
                     // The catalog may have notes that the log has lost.
                     ensure!(boot_of(&self.shared) == boot, "the log is being opened again");
                     tick_at = Instant::now() + TICK;
+                    if calls.is_empty() {
+                        self.uploads.served_until = Some(std::time::Instant::now());
+                    }
                     self.tick(&chunks).await
                 }
             };
@@ -341,7 +348,7 @@ impl Worker {
         self.follow_askers(&ids);
         self.save_ahead(&ids);
         self.shared.set_file_problems(self.problems());
-        let unlisted = self.uploads.0.keys().chain(&self.damaged).copied().collect();
+        let unlisted = self.uploads.files.keys().chain(&self.damaged).copied().collect();
         let tidied = self.sender.tidy(&mut self.catalog, &unlisted).await;
         tidied.and(if is_retired { Ok(()) } else { self.settle_orphans().await })
     }
