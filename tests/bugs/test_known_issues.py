@@ -21,7 +21,8 @@ def open_tests() -> set[str]:
     scenarios = [
         path.stem for folder in ("open", "late") for path in ROOT.glob(f"crates/sim/tests/{folder}/*")
     ]
-    sources = "".join(path.read_text() for path in ROOT.glob("crates/*/**/*.rs"))
+    paths = [*ROOT.glob("crates/*/**/*.rs"), *ROOT.glob("src/**/*.rs")]
+    sources = "".join(path.read_text() for path in paths)
     functions = re.findall(r"^ *#\[should_panic.*\n *fn (\w+)", sources, re.MULTILINE)
     return {*names("open"), *names("heavy"), *variants("fixed", "Open variants"), *scenarios, *functions}
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ use rille_types::{
     Deployment, FileError, NewcomerFile, NodeDir, NodeId, RevisionFile, Team, TeamFile, TeamKey, TeamKeys,
     Transport, parse_toml, read_text_file,
 };
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 use crate::growth::is_chosen;
 use crate::keys::{read_unrevoked_keys, write_keys};
@@ -255,6 +256,26 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     // a move that binding the socket has erased.
     sync_parent(&dir.log()).with_context(|| format!("cannot sync {}", dir.path().display()))?;
     Ok(disk)
+}
+
+/// Closes `log/` and `files/` to all but their owner, as after a copy from a stick with exFAT. The log must be open: it has then
+/// looked for the signs of a restore, of which a new mode is one.
+pub(crate) fn keep_private(dir: &NodeDir) {
+    for path in [dir.log(), dir.files()] {
+        let Some(mode) = fs::metadata(&path).map(|it| it.mode()).ok().filter(|mode| mode & 0o077 != 0) else {
+            continue;
+        };
+        let close = || {
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode & !0o077))?;
+            // That makes its two times equal again.
+            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+            let times = Timestamps { last_access: now, last_modification: now };
+            io::Result::Ok(utimensat(CWD, &path, &times, AtFlags::empty())?)
+        };
+        if let Err(error) = close() {
+            tracing::warn!("other users may be able to read {}: {error}", path.display());
+        }
+    }
 }
 
 fn check_is_node(dir: &NodeDir) -> Result<()> {

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use crate::above::Above;
 use crate::boot::Boot;
 use crate::clock::Clock;
-use crate::directory::{Identity, open_disk};
+use crate::directory::{Identity, keep_private, open_disk};
 use crate::files::Connections;
 use crate::hangups::Revocable;
 use crate::rest::Rest;
@@ -132,6 +132,7 @@ impl Shared {
             };
             Node::open(config, Arc::new(disk), self.clock.now()).with_context(cannot_open)
         })?;
+        keep_private(&self.dir);
         std::thread::sleep(node.start_delay(self.clock.wall_ms()));
         let mut boot = Boot::new(boot, node);
         boot.node.take_chosen_list(growth::chosen(&self.identity).unwrap_or_default());

@@ -66,10 +66,9 @@ impl Urgent {
         for stream in Vec::from_iter(self.boot_order.changed.extract_if(.., is_ready)) {
             let living = self.boot_order.living.entry(stream).or_default();
             living.retain(|_, boot| now < boot.ends);
-            let mut boots = Vec::from_iter(living.iter());
-            boots.retain(|(boot, _)| stream.1 != self.me || !has_written(store, stream.0, **boot));
-            boots.sort_by_key(|(_, boot)| boot.place);
-            for [(first, older), (second, younger)] in boots.array_windows() {
+            let mut boots = BTreeMap::from_iter(living.iter());
+            boots.retain(|boot, _| stream.1 != self.me || !has_written(store, stream.0, **boot));
+            for [(first, older), (second, younger)] in in_reading_order(boots).array_windows() {
                 let is_named =
                     names(younger.earlier.as_ref(), **first) || names(older.earlier.as_ref(), **second);
                 if !is_named && older.earlier.is_some() && younger.earlier.is_some() {
@@ -101,6 +100,22 @@ impl Urgent {
             before.into_iter().for_each(|before| save_pair(store, (kind, self.me), [before, *boot]));
         }
     }
+}
+
+/// As a subscription takes them: by their places, but each after those that it names. A restored disk gives its own id to the
+/// records of its backup, whose place is then behind that of the lost boots which name them.
+fn in_reading_order<'a>(
+    mut boots: BTreeMap<&'a BootId, &'a LivingBoot>,
+) -> Vec<(&'a BootId, &'a LivingBoot)> {
+    let take_next = || {
+        let oldest = *boots.iter().min_by_key(|(_, boot)| boot.place)?.0;
+        let first_named = |boot: &&BootId| {
+            boots[*boot].earlier.as_ref()?.iter().find_map(|(named, _)| Some(*boots.get_key_value(named)?.0))
+        };
+        let first = std::iter::successors(Some(oldest), first_named).take(boots.len()).last()?;
+        boots.remove_entry(first)
+    };
+    std::iter::from_fn(take_next).collect()
 }
 
 /// The pairs of a stream's boots, each with the earlier first.

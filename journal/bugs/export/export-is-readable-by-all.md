@@ -1,4 +1,4 @@
-# Other users can read an export, or a log that was put back from exFAT (partly open)
+# Other users could read an export, or a log that was put back from exFAT
 
 **Found by** a model tester.
 
@@ -8,6 +8,6 @@
 
 **Fix.** The export has the mode 0600, also where it replaces a file.
 
-**Open.** The log keeps its mode (`--log`). A `chmod` changes the directory's change time, which is a sign of a restore, so it would have to pass through the witness. That was not tried.
+A start closes `log/` and `files/` to others. A new mode is a sign of a restore, so it does that once the log has looked for signs, and then makes the directory's two times equal again.
 
-**Test.** `tests/bugs/fixed/export-is-readable-by-all.py`.
+**Test.** `tests/bugs/fixed/export-is-readable-by-all.py`, also with `--log`.

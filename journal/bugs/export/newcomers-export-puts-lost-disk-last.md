@@ -1,9 +1,9 @@
-# A newcomer's export puts a lost disk's records last (open)
+# A newcomer's export put a lost disk's records last
 
 **Found by** a model tester.
 
-**How it showed.** A writer of long-lived alerts was restored. An added node got its new alerts before those of its lost disk, and exported them in that order. Its replay was right. So `export-puts-lost-disk-last` needs no second lost disk.
+**How it showed.** A writer of long-lived alerts was restored. An added node got its new alerts before those of its lost disk, and exported them in that order. Its replay was right.
 
-**Cause,** from reading. Probably that of the older bug, in `order_boots` in `crates/core/src/offline/boots.rs`.
+**Cause and fix.** Those of [the older bug](export-puts-lost-disk-last.md), which so needs no second lost disk.
 
-**Test.** `tests/bugs/open/newcomers-export-puts-lost-disk-last.py`.
+**Test.** `newcomers-export-puts-lost-disk-last`.

@@ -29,27 +29,50 @@ pub struct McapFile<'a, W: Write> {
 }
 
 #[derive(Default)]
-struct Channel {
+struct Channel<Place = FramePlace> {
     id: u16,
     /// The last message's number and log time.
     last: Option<(u32, u64)>,
     /// The place and time of the record that lies furthest on in the log.
-    furthest: (FramePlace, u64),
+    furthest: (Place, u64),
     /// How far the node's clock has gone back along the stream.
     shift: u64,
+    dip: Option<Dip>,
 }
 
-impl Channel {
+/// A stretch of a stream in which its times are below an earlier record's.
+#[derive(Clone, Copy)]
+struct Dip {
+    /// That record's time, and its shift.
+    from: u64,
+    shift: u64,
+    /// The lowest time since, and the last.
+    lowest: u64,
+    last: u64,
+}
+
+impl<Place: Ord> Channel<Place> {
     /// A record with an earlier time than the one before it may only have arrived first. If it lies further on in the
-    /// log, the clock has gone back, or compaction has moved it there. The two look alike, so a shift ends where the
-    /// stream's times rise without it.
-    fn follow_clock(&mut self, time: u64, place: FramePlace) {
+    /// log, the clock has gone back, or compaction has moved it there. The two look alike, but a clock makes up a step
+    /// bit by bit, and a stream leaps back after early records. So a shift ends at such a leap, or where the times rise without it.
+    fn follow_clock(&mut self, time: u64, place: Place) {
+        if let Some(dip) = self.dip.take_if(|dip| time >= dip.from)
+            && time - dip.last >= dip.last - dip.lowest
+        {
+            self.shift = dip.shift;
+        }
         if self.last.is_some_and(|(_, last)| time > last) {
-            self.shift = 0;
+            (self.shift, self.dip) = (0, None);
         }
         if place > self.furthest.0 {
-            self.shift = self.shift.saturating_add(self.furthest.1.saturating_sub(time));
-            self.furthest = (place, time);
+            let from = std::mem::replace(&mut self.furthest, (place, time)).1;
+            if time < from {
+                self.dip.get_or_insert(Dip { from, shift: self.shift, lowest: time, last: time });
+                self.shift = self.shift.saturating_add(from - time);
+            }
+        }
+        if let Some(dip) = &mut self.dip {
+            (dip.lowest, dip.last) = (time.min(dip.lowest), time);
         }
     }
 
@@ -119,4 +142,43 @@ impl<'a, W: Write> McapFile<'a, W> {
 
 fn texts<const N: usize>(pairs: [(&str, &str); N]) -> BTreeMap<String, String> {
     pairs.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log times of a stream whose records lie in the log in its order, all in seconds.
+    fn log_times(times: &[u64]) -> Vec<u64> {
+        const SECOND: u64 = 1000 * NANOSECONDS_IN_MS;
+        let mut channel = Channel::default();
+        let log_time = |(place, time): (u32, &u64)| {
+            channel.follow_clock(time * SECOND, place);
+            channel.next_header(time * SECOND).log_time / SECOND
+        };
+        (1..).zip(times).map(log_time).collect()
+    }
+
+    #[test]
+    fn early_records_that_compaction_has_moved_do_not_shift_the_rest_of_their_stream() {
+        assert_eq!(log_times(&[99, 100, 80, 100, 101, 102]), [99, 100, 100, 100, 101, 102]);
+        assert_eq!(log_times(&[100, 80, 81, 82, 101, 102, 103]), [100, 100, 101, 102, 102, 102, 103]);
+    }
+
+    /// The log has the same times and places after a step of the clock.
+    #[test]
+    #[should_panic(expected = "it is late")]
+    fn a_long_run_of_early_records_does_not_shift_the_rest_of_its_stream() {
+        let times = Vec::from_iter([100].into_iter().chain(80..99).chain(101..150));
+        assert_eq!(log_times(&times).last(), Some(&149), "it is late");
+    }
+
+    #[test]
+    fn a_step_of_the_clock_shifts_the_rest_of_a_stream() {
+        assert_eq!(log_times(&[100, 97, 98, 99, 100, 101]), [100, 100, 101, 102, 103, 104]);
+        assert_eq!(
+            log_times(&[100, 97, 98, 99, 100, 90, 100, 101]),
+            [100, 100, 101, 102, 103, 103, 103, 104]
+        );
+    }
 }

@@ -1,10 +1,10 @@
 """Only a node's owner can read its log, and its backups. Other users of the robot must not be able to read its records elsewhere.
 
 With the usual umask, `rille export -o` makes a file that all can read. Model-written.
---log: `log/` is put back with the mode 0755, as from a stick with exFAT, and the node leaves it so.
+--log: `log/` is put back with the mode 0755, as from a stick with exFAT. Closing it must not pass for a restore at the next start.
 --control: the umask is 077, and the log keeps its mode.
 """
-# Open variants: --log
+# Variants: --log
 
 import os
 import subprocess
@@ -20,6 +20,11 @@ if "--log" in sys.argv:
     path = node.dir / "log"
     lab.CONTROL or path.chmod(0o755)
     node.start()
+    alarms = node.log().count("may be a backup")
+    node.kill()
+    node.start()
+    if node.log().count("may be a backup") > alarms:
+        lab.verdict(False, "the next start has taken the log for a backup")
 else:
     (lab.FOLDER / "out").mkdir()
     path = lab.FOLDER / "out/shift.mcap"
