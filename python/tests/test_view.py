@@ -187,7 +187,9 @@ def test_a_node_that_is_added_appears_in_the_open_page(
     expect(view.census).to_have_text("3 up")
     addition = ["team", "change", "--add", f"new={free_addresses(1)}", "--into", str(view.node.parent)]
     subprocess.run([BINARY, *addition, "--node", view.node], check=True)
-    expect(view.alerts).to_contain_text("Out of reach: new. There has been no sign of new.")
+    expect(view.alerts).to_contain_text(
+        "Out of reach: new. No node in reach can say when new was last heard."
+    )
     newcomer = Node(view.node.parent / "new")
     stack.callback(newcomer.kill)
     stack.callback(newcomer.client.close)

@@ -30,9 +30,13 @@ impl Links {
         (delivery < POOR_DELIVERY && !self.neighbours.iter().any(is_relay)).then_some(1.0 - delivery)
     }
 
-    /// When a frame of `node` last came that said that it hears this one.
-    pub fn last_linked(&self, node: NodeId) -> Option<Time> {
-        self.peer(node).linked_at
+    /// When `node` was last heard on a [steady](AllLinks::steady) link, both ways or one.
+    pub fn last_steady(&self, node: NodeId) -> Option<Time> {
+        self.last_arrival(node).filter(|_| self.has_stayed_one_way(node)).or(self.peer(node).linked_at)
+    }
+
+    fn has_stayed_one_way(&self, node: NodeId) -> bool {
+        self.peer(node).arrived_at >= self.peer(node).unlinked_since + ONE_WAY_TIME
     }
 
     /// Whether frames of `node` keep coming, with a session or without.
@@ -62,9 +66,7 @@ impl AllLinks {
                 let peer = links.peer(node);
                 if links.neighbours.contains(node) || peer.linked_at.is_some_and(|at| now < at + OUTAGE) {
                     neighbours.insert(node);
-                } else if links.is_arriving(now, node)
-                    && peer.arrived_at >= peer.unlinked_since + ONE_WAY_TIME
-                {
+                } else if links.is_arriving(now, node) && links.has_stayed_one_way(node) {
                     one_way.insert(node);
                 }
             }

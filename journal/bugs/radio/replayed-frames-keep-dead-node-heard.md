@@ -9,5 +9,6 @@
 **Fix.** A node remembers the newest stamp of each of a teammate's last 32 former boots, and counts a frame that is no newer as replayed. A copy that still runs has newer stamps, and is heard as before.
 
 **Open.** A recording of a boot that the listener has had no session with since its own start still looks like a node that is heard one way.
+Its first pass cannot be told from a running node that is deaf, which must not be retired by mistake. A second pass could, by the stamps of unproved boots too. That was not built.
 
-**Test.** `tests/bugs/fixed/replayed-frames-keep-dead-node-heard.py`.
+**Test.** `tests/bugs/fixed/replayed-frames-keep-dead-node-heard.py`. `a_replayed_boot_is_not_said_to_have_just_been_heard` is expected to fail.

@@ -85,7 +85,7 @@ fn some(names: &[impl AsRef<str>]) -> String {
 pub fn evidence(it: &Teammate) -> String {
     let (node, witnesses) = (&it.node, some(&it.witnesses));
     safe(match (it.state(), it.seen_ms.map(ago)) {
-        (_, None) => format!("There has been no sign of {node}."),
+        (_, None) => format!("No node in reach can say when {node} was last heard."),
         (_, Some(ago)) if it.witnesses.is_empty() => format!("The last word of {node} was {ago}."),
         (State::Up, Some(ago)) => format!("{node} is heard by {witnesses}, as of {ago}."),
         (State::OneWay, Some(_)) => format!("{node} is heard by {witnesses}, but does not hear back."),
@@ -95,11 +95,20 @@ pub fn evidence(it: &Teammate) -> String {
 
 /// A line for the nodes that are out of reach, and one for those that are deaf, with the evidence and what waits for them.
 pub fn alarms(team: &TeamStatus) -> Vec<String> {
+    let up = Vec::from_iter(team.nodes.iter().filter(|node| node.state() == State::Up));
     let alarm = |(state, title)| {
         let mut nodes: Vec<_> = team.nodes.iter().filter(|node| node.state() == state).collect();
         // Those next to the break come first.
         nodes.sort_by_key(|node| (node.witnesses.is_empty(), node.seen_ms.is_none()));
         let (first, names) = (nodes.first()?, Vec::from_iter(nodes.iter().map(|node| &node.node)));
+        // Without a link of its own, a node cannot tell their fault from its own.
+        if let ([me], State::OneWay) = (&up[..], state) {
+            return Some(safe(format!(
+                "Unheard: {}. It hears {}, but nobody hears it. Check that it can send.",
+                me.node,
+                some(&names)
+            )));
+        }
         let at_break = nodes.iter().skip(1).filter(|node| !node.witnesses.is_empty());
         let evidence = [first].into_iter().chain(at_break).take(NODES_EXPLAINED).map(|node| evidence(node));
         let mut owed: Vec<_> =
@@ -169,4 +178,33 @@ pub fn row(team: &TeamStatus, it: &Teammate) -> [String; 8] {
         or_dash(Vec::from_iter(flowing.chain(blocked)).join("; ")),
         or_dash(Vec::from_iter(links).join(", ")),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn alarms_of(states: [State; 3]) -> Vec<String> {
+        let node = |(name, state): (&str, State)| Teammate {
+            node: name.into(),
+            state: state.into(),
+            witnesses: vec!["base".into()],
+            seen_ms: Some(0),
+            ..Default::default()
+        };
+        let nodes = ["base", "r-1", "r-2"].into_iter().zip(states).map(node).collect();
+        alarms(&TeamStatus { nodes, ..Default::default() })
+    }
+
+    #[test]
+    fn only_a_node_that_somebody_hears_calls_others_deaf() {
+        assert_eq!(
+            alarms_of([State::Up, State::OneWay, State::OneWay]),
+            ["Unheard: base. It hears r-1, r-2, but nobody hears it. Check that it can send."]
+        );
+        assert_eq!(
+            alarms_of([State::Up, State::Up, State::OneWay]),
+            ["Deaf: r-2. r-2 is heard by base, but does not hear back."]
+        );
+    }
 }

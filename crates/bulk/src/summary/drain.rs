@@ -91,10 +91,17 @@ pub struct Progress {
 
 impl Bulk {
     /// The bytes of a run that are held here, and that `node` is not known to have.
+    ///
+    /// A far teammate's acknowledgements end at its first hole. If this node has that hole too, it can do no more for the bytes behind
+    /// it than to pass them on, and whoever meets the teammate knows what that lacks.
     pub(crate) fn owed_of(&self, store: &Store, no: RunNo, node: NodeId) -> u64 {
         let unacked = store[no].ack(node).to..store[no].end;
-        let held = store.held(no).overlapping(&unacked);
-        held.map(|range| self.unconfirmed(no, range.start.max(unacked.start)..range.end, node)).sum()
+        let lacking = |node| {
+            let held = store.held(no).overlapping(&unacked);
+            held.map(|range| self.unconfirmed(no, range.start.max(unacked.start)..range.end, node)).sum()
+        };
+        let hops = self.next_hops.get(&node).filter(|_| !store[no].done.contains(&unacked.start));
+        hops.into_iter().flat_map(|hops| hops.iter()).chain([node]).map(lacking).min().unwrap_or(0)
     }
 
     fn unconfirmed(&self, no: RunNo, range: Range<u64>, node: NodeId) -> u64 {
@@ -144,6 +151,8 @@ impl Bulk {
     ) {
         self.progress.retain(|(node, _), _| is_owed(*node));
         self.arrivals.retain(|node, _| is_owed(*node));
+        let far = (store.teammates() - links.neighbours).iter();
+        self.next_hops = far.filter_map(|node| Some((node, links.nearer_to(now, node)?))).collect();
         let mut lacks = Lacks::default();
         for node in store.teammates().iter().filter(|node| is_owed(*node)) {
             let routes = routes_to(now, store, links, node);

@@ -4,10 +4,11 @@
 //! renewed, as often as the air allows.
 //!
 //! Invariants:
-//! - No bulletin is sent unless one was asked for within [`ASKED_FOR`], on any node.
+//! - No bulletin is sent unless one was asked for lately, on any node: within [`ASKED_FOR`], or a few minutes on a slow radio.
 //! - They ride in frames that leave anyway, and take at most [`SHARE`] of the air after a first burst.
 //! - An age is an upper bound, so no copy looks newer than its bulletin.
 
+mod breaks;
 mod own;
 
 use std::collections::BTreeMap;
@@ -16,19 +17,27 @@ use std::time::Duration;
 use rille_link::Links;
 use rille_types::{NodeId, NodeSet, Time};
 use rille_wire::intervals::USUAL_TEAM;
+use rille_wire::rate::Rate;
 use rille_wire::{BulletinItem, BulletinPart, Draft, Envelope, Figures, Item, LinkState};
 
+use self::breaks::BreakDoubt;
 use super::{Node, TICK};
 use crate::{Bulletin, Bulletins};
 
 /// How long one question keeps the team telling. A slow line of twenty hops needs most of it.
 const ASKED_FOR: Duration = Duration::from_secs(60);
+/// Only bulletins carry it on, and one that lapses makes news of every word. So it lasts for the air of this many bytes, as far as
+/// an item can say.
+const ASKED_BYTES: usize = 640;
+const LONGEST_QUESTION: Duration = Duration::from_secs(u8::MAX as u64);
 /// A node that has told nothing for this long renews its links, since they carry the question on.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 /// The share of the air for the bulletins of all nodes within two hops. The goal is under 0.5%.
 const SHARE: f64 = 0.0035;
 /// A node may use the share of this much time at once, and borrow as much again for news.
 const BURST: Duration = Duration::from_secs(8);
+/// On a slow radio that is less than one bulletin. So the first tellings of news may always borrow the air of this many bytes.
+const BORROWED_BYTES: usize = 160;
 /// How often a listener is told news, and any other edition that it is to pass on.
 const NEWS_TELLINGS: u8 = 4;
 const TELLINGS: u8 = 2;
@@ -64,6 +73,8 @@ pub struct BulletinFlood {
     period: Duration,
     /// This node's links, as its last edition has them.
     own_links: LinkState,
+    /// The nodes to which the held links led at the last tick.
+    reached: NodeSet,
     held: BTreeMap<(NodeId, BulletinPart), HeldBulletin>,
 }
 
@@ -76,6 +87,7 @@ struct HeldBulletin {
     made_at: i64,
     /// Whether the question has lapsed since it came, so that changes may have gone untold.
     has_lapsed: bool,
+    doubt: BreakDoubt,
     told: BTreeMap<NodeId, TimesTold>,
 }
 
@@ -98,8 +110,8 @@ impl HeldBulletin {
         for told in self.told.values_mut() {
             (told.edition, told.news) = (0, if news == self.news { told.news } else { 0 });
         }
-        (self.edition, self.news, self.made_at, self.body, self.has_lapsed) =
-            (edition, news, made_at, body, false);
+        (self.edition, self.news, self.made_at, self.body) = (edition, news, made_at, body);
+        (self.has_lapsed, self.doubt) = (false, BreakDoubt::None);
     }
 
     /// What is left of the tellings to a neighbour. They may have gone into an outage, or to another boot.
@@ -157,6 +169,11 @@ fn tellings(links: &Links, listener: NodeId) -> u8 {
     if (links.heard | NodeSet::of(links.me)).covers(links.session(listener).hears) { 1 } else { TELLINGS }
 }
 
+/// The time in which one node of a `crowd` earns the air for so many bytes.
+fn price(rate: Rate, crowd: usize, bytes: usize) -> Duration {
+    rate.bytes_time(bytes * crowd).div_f64(SHARE)
+}
+
 impl BulletinFlood {
     fn ask(&mut self, now: Time, until: Time) {
         if now >= self.asked_until && now < until {
@@ -176,26 +193,33 @@ impl BulletinFlood {
     ) -> BTreeMap<NodeId, Bulletin<T>> {
         let read = |(&(node, _), held): (&(NodeId, _), &HeldBulletin)| {
             let (age, said) = (held.age(now), decode(&held.body)?);
-            Some((node, Bulletin { age, is_current: !held.has_lapsed && age < lifetime, said }))
+            let is_current = !held.has_lapsed && age < lifetime && !held.doubt.lasts(now);
+            Some((node, Bulletin { age, is_current, said }))
         };
         self.held.iter().filter(|((_, of), _)| *of == part).filter_map(read).collect()
     }
 }
 
 impl Node {
-    /// What each node has last said of itself, this one too. It also has the team send news for a minute.
+    /// What each node has last said of itself, this one too. It also has the team send news for a minute or more.
     pub fn bulletins(&mut self, now: Time) -> Bulletins {
-        self.bulletins.ask(now, now + ASKED_FOR);
+        let asked_for = price(self.fastest_rate(), self.crowd_size(), ASKED_BYTES);
+        self.bulletins.ask(now, now + asked_for.clamp(ASKED_FOR, LONGEST_QUESTION));
         self.renew_bulletins(now);
         let (me, flood) = (self.store.me, &self.bulletins);
         let lifetime = ASKED_FOR + flood.period * CURRENT_PERIODS;
         let mut links = flood.read(now, lifetime, BulletinPart::Links, LinkState::decode);
         let mut figures = flood.read(now, lifetime, BulletinPart::Figures, Figures::decode);
         let (nodes, owed) = (self.schema.team.everyone() - self.store.retired, self.bulk.owed(&self.store));
-        let own = self.with_debts(self.link_state(now, usize::MAX));
+        let meeting = MEETING_TIME + self.links.intervals.idle_beacon * MEETING_BEACONS;
+        let is_meeting = now < flood.running_since + meeting;
+        let mut own = self.with_debts(self.link_state(now, usize::MAX));
+        // After a pause, each link is given time to show that it is still there.
+        let is_unheard =
+            |node: &NodeId| is_meeting && self.links.last_arrival(*node) < Some(flood.running_since);
+        own.neighbours -= own.neighbours.iter().filter(is_unheard).collect();
         links.insert(me, Bulletin { age: Duration::ZERO, is_current: true, said: own });
         figures.insert(me, Bulletin { age: Duration::ZERO, is_current: true, said: self.figures(now) });
-        let meeting = MEETING_TIME + self.links.intervals.idle_beacon * MEETING_BEACONS;
         Bulletins {
             me,
             nodes,
@@ -203,7 +227,7 @@ impl Node {
             figures,
             owed: nodes.iter().map(|node| (node, owed[node].iter().sum())).collect(),
             unrouted: self.links.out_of_reach(now, nodes - NodeSet::of(me)),
-            is_meeting: now < flood.running_since + meeting,
+            is_meeting,
             has_waited: now >= flood.asked_since + lifetime,
         }
     }
@@ -211,14 +235,17 @@ impl Node {
     /// Each tick, and at each question: makes the editions of this node's own that are due.
     pub(super) fn renew_bulletins(&mut self, now: Time) {
         let (me, flood) = (self.store.me, &mut self.bulletins);
-        if now > std::mem::replace(&mut flood.ticked_at, now) + TICK * 4 {
+        let ticked_at = std::mem::replace(&mut flood.ticked_at, now);
+        if now > ticked_at + TICK * 4 {
             flood.running_since = now;
+            flood.follow_reach(ticked_at, NodeSet::EMPTY);
         }
         if now >= flood.asked_until {
             return;
         }
         let (period, links) = (self.bulletin_period(), self.link_state(now, own::MOST_LOST));
         self.bulletins.period = period;
+        self.bulletins.follow_reach(now, links.neighbours);
         let flood = &self.bulletins;
         let age =
             |part| flood.held.get(&(me, part)).filter(|held| !held.has_lapsed).map(|held| held.age(now));
@@ -258,14 +285,17 @@ impl Node {
         let me = self.store.me;
         let own = self.bulletins.held.range((me, BulletinPart::Links)..=(me, BulletinPart::Figures));
         let bytes: usize = own.map(|(_, held)| held.body.len() + ITEM_BYTES).sum();
-        let in_use = self.links.own().filter(|links| !links.neighbours.is_empty());
-        let rate =
-            in_use.map(|links| links.intervals.base_rate).max().unwrap_or(self.links.intervals.base_rate);
         let (crowd, size) = (self.crowd_size(), self.store.teammates().len() + 1);
         let is_clique = crowd == self.links.neighbours.len() + 1;
         let (origins, crowd) =
             if is_clique { (1, crowd) } else { (size, crowd.max(size.min(USUAL_TEAM as usize))) };
-        rate.bytes_time(bytes * origins * crowd).div_f64(SHARE * PLANNED_LOAD).max(LEAST_PERIOD)
+        price(self.fastest_rate(), crowd, bytes * origins).div_f64(PLANNED_LOAD).max(LEAST_PERIOD)
+    }
+
+    /// That of the radios which have a neighbour.
+    fn fastest_rate(&self) -> Rate {
+        let in_use = self.links.own().filter(|links| !links.neighbours.is_empty());
+        in_use.map(|links| links.intervals.base_rate).max().unwrap_or(self.links.intervals.base_rate)
     }
 
     /// How many nodes share this one's air.
@@ -306,7 +336,7 @@ impl Node {
             return;
         }
         let (me, links) = (self.store.me, &self.links[radio]);
-        let crowd = self.crowd_size() as f64;
+        let crowd = self.crowd_size();
         // A whole second less, so that no delay on the way can keep the question alive.
         let asked_for = (self.bulletins.asked_until - now).as_secs().saturating_sub(1) as u8;
         let audience = audience & links.neighbours;
@@ -317,7 +347,14 @@ impl Node {
         let flood = &mut self.bulletins;
         let patience = flood.period / 4;
         let paid_at = flood.paid_at.entry(radio).or_default();
-        while *paid_at <= now + BURST {
+        let price = |bytes| price(links.intervals.base_rate, crowd, bytes);
+        let most_credit = BURST.max(price(BORROWED_BYTES));
+        let credit = |tellings| match tellings {
+            ..TELLINGS => most_credit,
+            TELLINGS..MOST_TELLINGS => BURST,
+            _ => Duration::ZERO,
+        };
+        while *paid_at <= now + most_credit {
             let due = flood.held.iter_mut().filter(|(_, held)| !held.has_lapsed).filter_map(
                 |(&(node, part), held)| {
                     Some((
@@ -330,7 +367,7 @@ impl Node {
             );
             let first = due.min_by_key(|(rank, ..)| *rank);
             let Some((_, node, part, held)) =
-                first.filter(|((tellings, _), ..)| *tellings < MOST_TELLINGS || *paid_at <= now)
+                first.filter(|((tellings, _), ..)| *paid_at <= now + credit(*tellings))
             else {
                 return;
             };
@@ -340,8 +377,7 @@ impl Node {
                 return;
             }
             held.note_telling(now, links, audience);
-            let airtime = links.intervals.base_rate.bytes_time((draft.bytes.total() - before) as usize);
-            *paid_at = (*paid_at).max(now - BURST) + airtime.mul_f64(crowd / SHARE);
+            *paid_at = (*paid_at).max(now - BURST) + price((draft.bytes.total() - before) as usize);
             flood.told_at = now;
         }
     }

@@ -43,6 +43,23 @@ fn replayed_cut_and_foreign_frames_among_good_ones_change_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "it is said to have just been heard")]
+fn a_replayed_boot_is_not_said_to_have_just_been_heard() {
+    let mut recording = Vec::new();
+    play(1, |frame| {
+        recording.push(frame.clone());
+        vec![frame]
+    });
+    let mut pair = Pair::new(2, true);
+    for _ in 0..20 {
+        recording.iter().for_each(|frame| _ = pair.nodes[1].handle_frame(pair.now, frame));
+        pair.run(1000, |_| Vec::new());
+    }
+    let heard = pair.nodes[1].status(pair.now).peers[0].last_heard;
+    assert!(heard.is_none_or(|ago| ago.as_secs() > 10), "it is said to have just been heard");
+}
+
+#[test]
 fn items_of_a_later_release_are_passed_over_only_if_they_have_a_length() {
     let with = |item: &[u8]| play(1, |frame| vec![rewrite(&frame, KEY, |body| body.extend(item))]);
     let (skippable, unskippable) = (with(&[0xff, 3, 1, 2, 3, 0xfe, 0]), with(&[0xcf, 0]));

@@ -94,6 +94,26 @@ impl Peer {
         }
     }
 
+    /// Where it was last heard and when, if it has a link.
+    pub fn held_path(&self) -> Option<(Path, Time)> {
+        self.proved.filter(|_| self.is_linked)
+    }
+
+    /// Whether a teammate that was heard on `path` at some time has taken that over from this peer. A frame does not name its
+    /// recipient, so the teammate would count this peer's among its own.
+    pub fn has_lost(&self, path: Path, taken_at: Time) -> bool {
+        !self.is_linked
+            && self.proved.is_none_or(|(own, heard)| !own.leads_like(path) || heard < taken_at)
+            && !self.unproved.is_some_and(|(own, copies)| own.leads_like(path) && copies > 0)
+    }
+
+    /// Whether it is tried at `address` only because it was once heard there, by the last boot or by a teammate.
+    pub fn is_only_sighted_at(&self, address: SocketAddr) -> bool {
+        self.sighted == Some(address)
+            && !self.listed.contains(&address)
+            && self.proved.is_none_or(|(path, _)| path.address != address)
+    }
+
     /// Whether the next frame may leave. Those for a peer that is away wait in the host, and take room in the socket. So while that
     /// `is_crowded`, they get rarer as the silence lasts, until one waits at a time. The rest of the room stays for the peers that are there.
     pub fn may_be_sent_to(&mut self, now: Time, is_crowded: impl FnOnce() -> bool) -> bool {

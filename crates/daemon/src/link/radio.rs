@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rille_core::{Node, Sender, Transmit};
 use rille_types::Time;
+use rustix::io::Errno;
 
 use super::Carrier;
 use super::interface::Interface;
@@ -144,6 +145,12 @@ impl Carrier for RadioLink {
             }
             used.push(path);
             let Some(outcome) = interface.send(now, route, &datagram, path) else { continue };
+            let code = outcome.as_ref().err().and_then(Errno::from_io_error);
+            if matches!(code, Some(Errno::NETUNREACH | Errno::HOSTUNREACH))
+                && route.is_only_sighted(path.address)
+            {
+                continue;
+            }
             let path_mtu = || interface.path_mtu(route, path.address);
             if self.send_errors.note(now, Path { source: None, ..path }, datagram.len(), outcome, path_mtu) {
                 self.problems_changed = true;

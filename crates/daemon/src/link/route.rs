@@ -222,12 +222,34 @@ impl Route {
             Transport::Emulated { shim } => Path::on_each(interfaces, *shim),
             Transport::Serial { .. } => unreachable!("a serial line has no route"),
             Transport::Unicast { .. } => {
-                let peers = self.peers.iter_mut().filter(|(node, _)| to.is_none_or(|to| **node == to));
-                let peers =
-                    peers.filter_map(|(_, peer)| peer.may_be_sent_to(now, &is_crowded).then_some(peer));
-                peers.flat_map(|peer| peer.paths_with_spares(now, interfaces, has_bulk)).collect()
+                let nodes = to.map_or_else(|| self.peers.keys().copied().collect(), NodeSet::of);
+                let of_peer = |node| self.paths_to(now, node, interfaces, has_bulk, &is_crowded);
+                nodes.iter().filter_map(of_peer).flatten().collect()
             }
         }
+    }
+
+    /// A unicast peer's, without those that lead to another teammate by now.
+    fn paths_to(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        interfaces: usize,
+        has_bulk: bool,
+        is_crowded: impl Fn() -> bool,
+    ) -> Option<Vec<Path>> {
+        self.peers.get_mut(&node)?.may_be_sent_to(now, is_crowded).then_some(())?;
+        let others = self.peers.iter().filter(|(other, _)| **other != node);
+        let held = others.filter_map(|(_, other)| other.held_path());
+        let lost = Vec::from_iter(held.filter(|(path, at)| self.peers[&node].has_lost(*path, *at)));
+        let mut paths = self.peers.get_mut(&node)?.paths_with_spares(now, interfaces, has_bulk);
+        paths.retain(|path| !lost.iter().any(|(other, _)| other.leads_like(*path)));
+        Some(paths)
+    }
+
+    /// Whether an address is only where some teammate has once been heard, and so may be on a network that this host has left.
+    pub fn is_only_sighted(&self, address: SocketAddr) -> bool {
+        self.peers.values().any(|peer| peer.is_only_sighted_at(address))
     }
 }
 
@@ -238,6 +260,26 @@ fn usage(FrameBytes { header, control, urgent, bulk }: FrameBytes) -> Usage {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_absent_peer_is_not_sought_at_an_address_while_another_has_that() {
+        let path = |host: u8| Path { interface: 0, address: ([192, 0, 2, host], 1).into(), source: None };
+        let addresses = (0..3).map(|node| (NodeId(node), path(node).address.into())).collect();
+        let unicast = Transport::Unicast { interfaces: Vec::new(), addresses, port: 1 };
+        let (mut route, rover, absent) = (Route::new(unicast, NodeId(0), 0, false), NodeId(1), NodeId(2));
+        let sought = |route: &mut Route| route.paths(Time(9), Some(absent), false, || false);
+        route.heard(Time(1), Sender::Fresh(absent), path(2));
+        route.heard(Time(2), Sender::Fresh(rover), path(2));
+        route.set_linked(NodeSet::of(rover));
+        assert_eq!(sought(&mut route), []);
+        assert_eq!(route.paths(Time(9), None, false, || false), [path(2)]);
+
+        route.set_linked(NodeSet::EMPTY);
+        assert_eq!(sought(&mut route), [path(2)]);
+        route.set_linked(NodeSet::of(rover));
+        route.heard(Time(3), Sender::Unproved(absent), path(2));
+        assert_eq!(sought(&mut route), [path(2)]);
+    }
 
     #[test]
     fn unicast_looks_for_a_peer_on_every_interface_unless_it_has_just_been_heard_on_one() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rille_scenario::{Fault, FaultKind, Scenario};
 use rille_types::NodeId;
-use rille_view::{NodeState, judge};
+use rille_view::{NodeState, NodeView, judge};
 
 use crate::common::*;
 
@@ -58,7 +58,6 @@ fn the_far_corner_of_a_fleet_is_named_within_thirty_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "it is still called up")]
 fn the_end_of_a_slow_line_is_not_called_up_thirty_seconds_after_it_has_stopped() {
     let body = r#"duration = "10m"
         radio = { rate_bps = 20_000, broadcast = false }
@@ -71,4 +70,45 @@ fn the_end_of_a_slow_line_is_not_called_up_thirty_seconds_after_it_has_stopped()
     }));
     assert_eq!(states[23], NodeState::Up);
     assert_ne!(states[26], NodeState::Up, "it is still called up");
+}
+
+/// What the first node of a line says of the last, in each second from `from` on.
+fn end_of_line(faults: &str, from: u64) -> Vec<NodeView> {
+    let body = format!(
+        r#"duration = "5m"
+        topology = [{{ lines = [["a", "b", "c", "d", "e", "f", "g", "h"]] }}]
+        fault = [{faults}]"#
+    );
+    let mut simulation = start(&scenario("abcdefgh", &body)).skip_invariants();
+    let views = (1..from + 30).filter_map(|second| {
+        simulation.run_until(seconds(second));
+        let is_paused = faults.contains("pause") && (40..from).contains(&second);
+        let bulletins = if is_paused { None } else { simulation.bulletins(NodeId(0)) };
+        Some(judge(&bulletins?).nodes.remove(7)).filter(|_| second >= from)
+    });
+    views.collect()
+}
+
+#[test]
+fn a_rover_that_has_died_behind_a_break_is_not_called_up_when_that_ends() {
+    let death = r#"{ at = "55s", node = "h", kind = "kill", for = "3m" }"#;
+    for (node, kind) in [("b", "kill"), ("a", "pause")] {
+        let outage = format!(r#"{{ at = "40s", node = "{node}", kind = "{kind}", for = "35s" }}"#);
+        let dead = end_of_line(&format!("{outage}, {death}"), 76);
+        assert!(dead.iter().all(|view| view.state != NodeState::Up), "{kind}: {dead:?}");
+        assert_eq!(dead.last().unwrap().state, NodeState::OutOfReach, "{kind}");
+        let alive = end_of_line(&outage, 76);
+        assert_eq!(alive.last().unwrap().state, NodeState::Up, "{kind}");
+    }
+}
+
+#[test]
+fn a_rover_that_was_heard_one_way_was_last_heard_when_it_stopped() {
+    let body = r#"duration = "5m"
+        topology = [{ at = "0s" }, { at = "20s", block = [{ from = "a", to = "c" }, { from = "b", to = "c" }] }]
+        fault = [{ at = "120s", node = "c", kind = "kill", for = "2m" }]"#;
+    let mut simulation = start(&scenario("abc", body)).skip_invariants();
+    simulation.run_until(seconds(150));
+    let NodeView { state, seen, .. } = judge(&simulation.bulletins(NodeId(0)).unwrap()).nodes.remove(2);
+    assert!(matches!(seen.map(|it| it.as_secs()), Some(29..35)) && state != NodeState::Up, "{seen:?}");
 }

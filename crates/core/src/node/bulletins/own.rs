@@ -23,7 +23,7 @@ impl Node {
         let teammates = self.store.teammates();
         let (neighbours, one_way) = self.links.steady(now);
         let lost = (teammates - neighbours - one_way).iter().filter_map(|node| {
-            let silence = now - self.links.own().filter_map(|links| links.last_linked(node)).max()?;
+            let silence = now - self.links.own().filter_map(|links| links.last_steady(node)).max()?;
             let is_listed = silence < LOST_FOR || !self.links.out_of_reach(now, NodeSet::of(node)).is_empty();
             is_listed.then_some(LostLink { node, silence: silence.as_secs() as u32, owed: 0 })
         });
