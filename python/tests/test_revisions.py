@@ -202,6 +202,24 @@ def test_a_blank_disk_and_a_newcomer_get_the_revision(team: list[Node]) -> None:
     other.start()
     await_revision(2, other)
     assert first_payload(other, "order") == b"drill"
+    changes = apply(lander, with_key(show(lander), "new", 'disk_budget = "64 MiB"'))
+    assert len(changes) == 1 and "new" in changes[0] and "disk_budget" in changes[0]
+    assert show(lander).count('name = "new"') == 1
+
+
+def test_a_command_is_answered_though_its_type_has_become_read_only(team: list[Node]) -> None:
+    lander, rover, _ = team
+    order = '\n[[type]]\nname = "order"\npolicy = "all"\nurgency = "time-sensitive"\nexpiry = "10m"\n'
+    apply(lander, show(lander) + order)
+    await_revision(1, *team)
+    with ThreadPoolExecutor() as pool, rover.client.serve("order") as requests:
+        call = pool.submit(lander.client.call, "order", "rover-1", b"drill", timeout=2 * LONG)
+        request = requests.next(LONG)
+        apply(lander, with_key(show(lander), "order", "read_only = true"))
+        await_revision(2, *team)
+        request.reply(b"done")
+        assert call.result() == b"done"
+    assert "read-only" in run(lander, "call", "order", "rover-1", "again").stderr
 
 
 def test_a_node_that_cannot_write_its_revision_runs_on_it_and_writes_it_later(team: list[Node]) -> None:

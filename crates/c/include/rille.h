@@ -150,8 +150,8 @@ typedef enum {
   RILLE_REPLICATED = 1,
   // The record is lost, has been overtaken after a disk fault, or will not reach such a teammate.
   RILLE_LOST = 2,
-  // It may have arrived, and no answer can come any more. It is time-sensitive and has expired, or the teammate has been
-  // retired.
+  // It may have arrived, and no answer can come any more. It is time-sensitive and has expired, the teammate has been
+  // retired, or it went with its disk before any teammate in reach had heard of it.
   RILLE_UNCONFIRMED = 3,
 } rille_replication;
 
@@ -201,7 +201,7 @@ typedef struct {
   const char *name;
   // Only announces it, until a recipient asks.
   bool offer;
-  // Queues all of it at once, so that a teammate can carry it. Later files of the type then wait behind it.
+  // Queues all of it at once, so that a teammate can carry it. Later files of its type and class of size wait behind it.
   bool carry;
 } rille_file_options;
 

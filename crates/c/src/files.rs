@@ -102,7 +102,7 @@ pub struct FileOptions {
     pub name: *const c_char,
     /// Only announces it, until a recipient asks.
     pub offer: bool,
-    /// Queues all of it at once, so that a teammate can carry it. Later files of the type then wait behind it.
+    /// Queues all of it at once, so that a teammate can carry it. Later files of its type and class of size wait behind it.
     pub carry: bool,
 }
 

@@ -36,8 +36,8 @@ pub enum Replication {
     RilleReplicated = 1,
     /// The record is lost, has been overtaken after a disk fault, or will not reach such a teammate.
     RilleLost = 2,
-    /// It may have arrived, and no answer can come any more. It is time-sensitive and has expired, or the teammate has been
-    /// retired.
+    /// It may have arrived, and no answer can come any more. It is time-sensitive and has expired, the teammate has been
+    /// retired, or it went with its disk before any teammate in reach had heard of it.
     RilleUnconfirmed = 3,
 }
 

@@ -33,7 +33,7 @@ pub struct Sending {
     pub name: Option<String>,
     /// Only announces it, until a recipient asks.
     pub offer: bool,
-    /// Queues all of it at once, so that a teammate can carry it. Later files of the type then wait behind it.
+    /// Queues all of it at once, so that a teammate can carry it. Later files of its type and class of size wait behind it.
     pub carry: bool,
 }
 

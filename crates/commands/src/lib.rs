@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use inbox::{CURSOR, Command, Inbox, Next};
 use rille_core::{Event, Node, Record, RecordId, Refusal};
-use rille_types::{MAY_BE_CUT, NodeId, Policy, Team, TypeId};
+use rille_types::{MAY_BE_CUT, NodeId, Policy, REPLY, Team, TypeId};
 pub use window::Appetite;
 
 /// The events that one call looks at. So many take well under a millisecond of the node's thread.
@@ -68,7 +68,7 @@ fn timeout_for(me: &str, key: &str) -> Option<Duration> {
 
 /// The key of the reply to a command.
 pub fn reply_key(team: &Team, command: RecordId) -> String {
-    format!("reply/{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
+    format!("{REPLY}{}/{}/{:x}", team.nodes[command.origin.index()], command.boot, command.seq)
 }
 
 /// The record of an event, if it is the addressee's reply with this [key](reply_key), and whether it may be cut.

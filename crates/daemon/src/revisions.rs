@@ -45,7 +45,10 @@ pub fn show(identity: &Identity, node: &Node) -> String {
     // A team that has gone on after losing most of its disks may have lost revisions with them.
     let chosen = if node.may_lack_nodes() { u32::MAX } else { node.roster().revision.number };
     let (files, revision) = (&identity.files, Some(identity.revision().min(chosen)));
-    let local = TeamFile { revision, types: Vec::new(), ..files.own.clone() };
+    let added =
+        files.newcomers.nodes.iter().filter(|it| files.own.nodes.iter().all(|own| own.name != it.name));
+    let nodes = files.own.nodes.iter().chain(added).cloned().collect();
+    let local = TeamFile { revision, nodes, types: Vec::new(), ..files.own.clone() };
     local.with_settings(&settings_of(identity), &files.newcomers).to_toml()
 }
 

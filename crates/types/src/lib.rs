@@ -39,8 +39,8 @@ pub use retention::{Keep, KeepChanges, Retention};
 pub use roles::{MAX_VOTERS, Role, Roles};
 pub use settings::{RIVAL_REVISION, RevisionFile, TeamSettings};
 pub use team::{
-    DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, MAY_BE_CUT, Policy, Radio, Team,
-    TeamKey, TeamKeys, TypeDef, Urgency, UrgentLimits,
+    DEADLINE, FILE_NOTES, LONGEST_AIR, MAX_KEY_BYTES, MAX_RECORD_BYTES, MAY_BE_CUT, Policy, REPLY, Radio,
+    Team, TeamKey, TeamKeys, TypeDef, Urgency, UrgentLimits,
 };
 pub use team_checks::{MAX_NAME_BYTES, check_nodes, check_radio, default_disk_faults};
 pub use team_file::{

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, NodeSet, Roles, TypeId};
 
+/// How the key of a command's reply begins.
+pub const REPLY: &str = "reply/";
 /// How the key of a command's reply ends if its server could not tell whether more was to come.
 pub const MAY_BE_CUT: &str = "/cut";
 /// The largest payload of a record.

@@ -1,4 +1,4 @@
-# Smaller faults of the operator's tools (open)
+# Smaller faults of the operator's tools
 
 **Found by** a model tester.
 
@@ -11,6 +11,9 @@
 - A backup by root belongs to root, and `recovery.md` names no `chown`.
 - Status names `rille.files`, and exports `file<64K` and `file<2M`, which no guide explains.
 
-**Cause.** Not traced.
+**Fix.** `rille team show` lists added nodes. A reply is written to a read-only type, since its command is owed it.
 
-**Test.** None.
+The others were faults of the manual, which now says how things are. Every node restarts for an addition, and a restarted voter of three needs both others, so an addition with two would stop all claims.
+The radio of `rille up` is its scenario's, and has no links for another node.
+
+**Test.** `test_a_blank_disk_and_a_newcomer_get_the_revision` and `test_a_command_is_answered_though_its_type_has_become_read_only`.

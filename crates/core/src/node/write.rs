@@ -12,7 +12,7 @@ use rille_store::deltas::payload::{Coded, Payload};
 use rille_store::record::{Content, MOST_OVERHEAD_BYTES};
 use rille_store::values::clock::Stamp;
 use rille_store::values::tombstone::{deleted_key, tombstone_key};
-use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, Time, TypeDef, TypeId};
+use rille_types::{MAX_KEY_BYTES, MAX_RECORD_BYTES, NodeId, Policy, REPLY, Time, TypeDef, TypeId};
 use rille_urgent::{Coder, Urgent, ValueHold};
 use rille_wire::Greeting;
 use rille_wire::key::{MAX_PREFIX_BYTES, prefix_key, prefix_of};
@@ -299,7 +299,10 @@ impl Node {
     fn check_record(&self, Write { kind, key, payload, after }: &Write) -> Result<(), Refusal> {
         self.check_application()?;
         let def = self.type_def(*kind)?;
-        def.check_writable().map_err(|cause| self.refusal_by_setting(Refusal::Invalid(cause)))?;
+        // A command from before its type became read-only is owed its reply.
+        if !(def.layout() == (Policy::All, true) && key.starts_with(REPLY)) {
+            def.check_writable().map_err(|cause| self.refusal_by_setting(Refusal::Invalid(cause)))?;
+        }
         check_name("a key", key)?;
         let limit = def.limits.map_or(MAX_RECORD_BYTES, |limits| limits.max_bytes);
         if payload.len() > limit {
