@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use crate::bad_blocks::{BadBlocks, OnError};
+use crate::bad_blocks::{BadBlocks, OnError, is_readable};
 use crate::format::{
     self, BLOCK, CHECKPOINTS, Entry, FIRST_FRAME, Frame, NEW_CHECKPOINTS, Salt, Scan, SegmentName, SegmentNo,
     Span, keep_newest, proof_of_sync,
@@ -18,9 +18,9 @@ use crate::store::{Catalog, Files, Store, Tail};
 use crate::table::Table;
 use crate::write::{
     Checkpoint, CheckpointCopy, Proofs, Proven, ROOM_FOR_SEAL, Reserve, TailFile, Writer, is_proof_zeroed,
-    proven, start_proof_file, wait_for_proof_file,
+    proven, start_proof_file, wait_for_proof_file, write_file,
 };
-use crate::{Disk, Log, OpenError, spare, witness};
+use crate::{Disk, DiskFile, Log, OpenError, spare, witness};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Access {
@@ -32,7 +32,7 @@ impl Log {
     /// Opens or creates the log. All that it then shows is durable.
     pub fn open(disk: Arc<dyn Disk>, budget: Option<u64>) -> Result<Self, OpenError> {
         let files = disk.list()?;
-        // A process that was killed may have left names unsynced, and a [cut](TailFile::cut), which no other sync may pass.
+        // A process that was killed may have left names unsynced, and a [cut](TailFile::clear), which no other sync may pass.
         if let Some(newest) = segments_among(&files)?.values().next_back() {
             disk.open(&newest.file())?.sync()?;
         }
@@ -119,7 +119,10 @@ impl Log {
         while let Some(name) = uncovered.next() {
             last.map_or(Ok(()), |last| mixture::check_order(last, name, has_two_witnesses))?;
             log.note_skipped(name.number != log.store.tail.name.number);
-            let (mut bytes, bad_blocks) = read_durable(&**disk, &name.file(), access)?;
+            let (mut bytes, bad_blocks) = match is_unreadable_header(&**disk, name) {
+                true => (format::header(), BadBlocks::default()),
+                false => read_durable(&**disk, &name.file(), access)?,
+            };
             if uncovered.peek().is_none() && access == Access::Write {
                 mend_last_commit(&**disk, name, &mut bytes)?;
             }
@@ -293,18 +296,17 @@ impl Log {
     }
 
     /// Frames of a torn commit must be gone for good before others are written in their place.
-    ///
-    /// The file keeps its length if the proof's file `may_claim_filler` still, or if the disk might not give the room again.
     fn cut_tail(&self, may_claim_filler: bool) -> io::Result<TailFile> {
         let Tail { name, end, zeros, .. } = self.store.tail;
+        if is_unreadable_header(&*self.disk, name) {
+            write_file(&*self.disk, NEW_CHECKPOINTS[0], &format::header())?;
+            self.disk.rename(NEW_CHECKPOINTS[0], &name.file())?;
+            self.disk.sync_names()?;
+        }
         let file = self.disk.open(&name.file())?;
         let hole = zeros.map_or(0, |_| BLOCK);
         let keeps_room = self.disk.free_space()? < ROOM_FOR_SEAL && file.size()? <= file.capacity()? + hole;
-        let tail = match () {
-            () if may_claim_filler => TailFile::erase(file, end.into())?,
-            () if keeps_room && let Ok(tail) = TailFile::erase(file.clone(), end.into()) => tail,
-            () => TailFile::cut(file, end.into())?,
-        };
+        let tail = TailFile::clear(file, end.into(), may_claim_filler, keeps_room)?;
         tail.file.write_at(end.into(), &proof_of_sync(name.salt, end)).ok();
         tail.file.sync()?;
         Ok(tail)
@@ -332,6 +334,12 @@ fn segments_among(files: &[String]) -> Result<BTreeMap<SegmentNo, SegmentName>, 
         }
     }
     Ok(segments)
+}
+
+/// A failed first commit leaves a segment with only its header, and Linux may refuse to read that until the next mount.
+fn is_unreadable_header(disk: &dyn Disk, name: SegmentName) -> bool {
+    let is_bare = |file: &dyn DiskFile| file.size().is_ok_and(|size| size == u64::from(FIRST_FRAME));
+    disk.open(&name.file()).is_ok_and(|file| is_bare(&*file) && !is_readable(&*file))
 }
 
 /// Puts right a bit that has flipped in a last commit whose proofs a power cut has taken, or it would pass for torn.

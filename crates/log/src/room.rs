@@ -9,6 +9,8 @@ const LARGEST_SEGMENT: u64 = 8 << 20;
 const SMALLEST_SEGMENT: u64 = 32 << 10;
 /// About an hour of poses.
 const LARGEST_RESERVE: u64 = 4 << 20;
+/// The room for a few commits. A tail with less makes way for the reserve's file, unless that has no more.
+const LEAST_TAIL: u64 = 4 * BLOCK;
 /// A seal makes a segment, an index and two checkpoints.
 const FILES_OF_A_SEAL: u64 = 4;
 
@@ -71,7 +73,7 @@ pub struct Usage {
     /// The disk's free space, and the room that the tail has beyond its length.
     free: u64,
     pub ahead: u64,
-    /// The part of that room which a seal would use up.
+    /// The part of that room which a seal would use up. Without a tail, that of the reserve, if its file may become the tail.
     pub padding: u64,
     /// The free space when `files` were last true. A running commit takes some before it is counted there.
     settled_free: u64,
@@ -100,7 +102,12 @@ impl Log {
         self.room_leaving(0)
     }
 
-    /// The same if so much of the disk is to stay free.
+    /// The part of that which the log holds already, or takes with its next commit. Other programs can take the rest unseen.
+    pub fn sure_room(&self) -> u64 {
+        self.room_leaving(self.free_space().min(ROOM_FOR_SEAL))
+    }
+
+    /// The room if so much of the disk is to stay free.
     fn room_leaving(&self, on_disk: u64) -> u64 {
         let on_disk = self.usage.free.saturating_add(self.usage.reserve).saturating_sub(on_disk);
         let room = self.room_in_budget().saturating_sub(self.checkpoint_growth()).min(on_disk);
@@ -278,13 +285,14 @@ impl Log {
     }
 
     /// Whether the tail has room that a new one might not get. A log that must reclaim some is sealed all the same, while
-    /// its checkpoints can still follow, unless that would use up the room in place of freeing it.
+    /// its checkpoints can still follow, unless that would use up the room in place of freeing it, or leave the next none.
     pub(crate) fn needs_room_of_tail(&self) -> bool {
-        let Usage { free, ahead, padding, checkpoint_due, .. } = self.usage;
+        let Usage { free, ahead, padding, reserve, checkpoint_due, .. } = self.usage;
         // An earlier boot's filler is no reason to wait.
         let harmless = (self.limits.budgeted_segment / 32 + 8 * BLOCK).min(self.room() / 8);
         padding > harmless.max(free - ahead)
-            || ahead > 0
+            || free.saturating_add(reserve).saturating_sub(padding) < LEAST_TAIL
+            || ahead > LEAST_TAIL
                 && free - ahead < ROOM_FOR_SEAL
                 && self.room() > self.least_reserve() / 4 + checkpoint_due
     }
@@ -293,13 +301,14 @@ impl Log {
         let Limits { budget, segment, .. } = self.limits;
         let most = if budget == u64::MAX { LARGEST_SEGMENT } else { budget / 4 };
         let ahead = writer.tail.as_ref().map_or(0, TailFile::room);
+        let for_new_tail = if writer.free < ROOM_FOR_SEAL { writer.reserve.size() } else { 0 };
         Usage {
             files: self.store.catalog.footprint() + writer.footprint(),
             reserve: writer.reserve.size(),
             free: writer.free + ahead,
             settled_free: writer.free + ahead,
             ahead,
-            padding: writer.tail.as_ref().map_or(0, TailFile::room_in_length),
+            padding: writer.tail.as_ref().map_or(for_new_tail, TailFile::room_in_length),
             free_is_stale: false,
             headroom: segment + segment / 2 + 4 * BLOCK + writer.checkpoint.headroom(),
             checkpoint_headroom: writer.checkpoint.headroom(),

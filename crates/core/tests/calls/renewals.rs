@@ -130,6 +130,27 @@ fn renewals_wait_for_room_while_a_program_takes_all_that_is_freed() {
     }
 }
 
+/// Such a program may come between any two operations, and after the node has counted on the room that it has freed.
+#[test]
+fn a_node_starts_whenever_a_program_takes_the_room_that_it_frees() {
+    for greed in [0.01, 0.1, 1.0] {
+        for tasks in (200..410).step_by(7) {
+            let team = &mut team_on_disks(3, Some(4 * MIB), 24 * MIB);
+            assert_eq!(hold(team, tasks, 200), tasks);
+            fill(&team.disks[0]);
+            team.disks[0].set_greed(greed);
+            for _ in 0..10 {
+                team.reboot(0);
+                team.run(3);
+            }
+            team.disks[0].set_greed(0.0);
+            team.disks[0].set_capacity(None);
+            let answers = ask(team, [Request::Mine]);
+            assert!(matches!(answers.as_deref(), Some([Outcome::Mine(held)]) if held.len() == tasks));
+        }
+    }
+}
+
 /// Demands a list of all tasks, each with a number above `fence`. Returns the highest.
 fn raised(answer: &Notice, tasks: usize, fence: u64) -> u64 {
     let Notice::Claim(_, Outcome::Mine(held)) = answer else { panic!("{answer:?}") };

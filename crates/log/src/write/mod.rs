@@ -200,13 +200,15 @@ impl Writer {
         };
         let Some(tail) = &mut self.tail else { return written.map(|()| false) };
         let end = plan.position + plan.bytes.len() as u32;
+        let keeps_room = written.as_ref().is_err_and(is_lack_of_room) && tail.is_within_room();
         // An fsync is never tried again: Linux may have dropped the pages, and would then report success.
         if let Err(error) = written.and_then(|()| tail.file.sync()) {
             // Opening reads the medium and not the cache, so it would be right even if this failed too.
             let may_claim_filler = plan.position > FIRST_FRAME
                 && !start_proof_file(&*self.disk, Some((plan.segment.salt, plan.position)));
-            let clear = if may_claim_filler { TailFile::erase } else { TailFile::cut };
-            clear(tail.file.clone(), plan.position.into()).and_then(|tail| tail.file.sync()).ok();
+            let cleared =
+                TailFile::clear(tail.file.clone(), plan.position.into(), may_claim_filler, keeps_room);
+            cleared.and_then(|tail| tail.file.sync()).ok();
             return Err(error);
         }
         let (disk, goes_on) = (&*self.disk, plan.seal.is_none());
@@ -299,7 +301,7 @@ impl Writer {
 }
 
 /// Makes a file with durable contents, or none.
-fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn DiskFile>> {
+pub fn write_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn DiskFile>> {
     let file = disk.create(name)?;
     let written = file.write_at(0, bytes).and_then(|()| file.sync());
     written.map(|()| file).inspect_err(|_| drop(disk.remove(name)))

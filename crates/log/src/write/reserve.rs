@@ -3,11 +3,13 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use crate::format::{RESERVE, in_blocks};
+use crate::format::{BLOCK, RESERVE, in_blocks};
 use crate::{Disk, DiskFile};
 
 /// The least that is given back at a time. The rest stays out of reach of whoever is filling the disk.
 const STEP: u64 = 32 << 10;
+/// The last part, in which a node starts. It is given back block by block, and taken again as soon as there is room.
+const LAST: u64 = 2 * STEP;
 
 /// Whether an error says that the disk is out of blocks or inodes.
 pub fn is_lack_of_room(error: &io::Error) -> bool {
@@ -37,7 +39,8 @@ impl Reserve {
         if bytes as u64 > before {
             return false;
         }
-        self.shrink_to(before.saturating_sub(in_blocks(bytes as u64).max(STEP)));
+        let step = STEP.min(before.saturating_sub(LAST)).max(BLOCK);
+        self.shrink_to(before.saturating_sub(in_blocks(bytes as u64).max(step)));
         self.size < before
     }
 
@@ -51,9 +54,10 @@ impl Reserve {
         }
     }
 
-    /// Takes what `free` allows, but not the room that was just given back. Returns whether it grew.
+    /// Takes what `free` allows, but not the room that was just given back, except half of it for the last part. Returns whether it grew.
     pub fn grow_to(&mut self, disk: &dyn Disk, size: u64, free: u64) -> bool {
-        let size = size.min(self.size + free.saturating_sub(8 * STEP) / STEP * STEP);
+        let last = LAST.min(self.size + free / 2 / BLOCK * BLOCK);
+        let size = size.min(last.max(self.size + free.saturating_sub(8 * STEP) / STEP * STEP));
         if size <= self.size {
             return false;
         }

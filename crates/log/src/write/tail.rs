@@ -47,15 +47,31 @@ impl TailFile {
         }
     }
 
+    /// Removes what a failed or torn commit has left behind `end`.
+    ///
+    /// The file keeps its length if the [proof's file](super::proof) `may_claim_filler` still, or if it `keeps_room` that the disk might not give again.
+    pub fn clear(
+        file: Arc<dyn DiskFile>,
+        end: u64,
+        may_claim_filler: bool,
+        keeps_room: bool,
+    ) -> io::Result<Self> {
+        match () {
+            () if may_claim_filler => Self::erase(file, end),
+            () if keeps_room && let Ok(tail) = Self::erase(file.clone(), end) => Ok(tail),
+            () => Self::cut(file, end),
+        }
+    }
+
     /// Removes all behind `end`. The [proof's file](super::proof) must claim no filler there, or that would look like damage.
     /// The file must be the next to be synced, since it [loses length](Self::close).
-    pub fn cut(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
+    fn cut(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
         file.truncate(end)?;
         Ok(Self::new(file, end, 0))
     }
 
     /// Overwrites all behind `end` with filler.
-    pub fn erase(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
+    fn erase(file: Arc<dyn DiskFile>, end: u64) -> io::Result<Self> {
         let (size, capacity) = (file.size()?, file.capacity()?);
         file.write_at(end, &vec![FILLER; size.saturating_sub(end) as usize])?;
         Ok(Self { synced: (size, 0), ..Self::new(file, end, capacity) })
@@ -75,7 +91,12 @@ impl TailFile {
         self.capacity.saturating_sub(format::in_blocks(self.size))
     }
 
-    /// The part of that which a seal would not give back, since the [length stays](Self::close).
+    /// Whether it had such room, and a write that failed has taken no other.
+    pub fn is_within_room(&self) -> bool {
+        self.room() > 0 && self.file.size().is_ok_and(|size| size <= self.capacity)
+    }
+
+    /// The part of its room which a seal would not give back, since the [length stays](Self::close).
     pub fn room_in_length(&self) -> u64 {
         self.first_length.saturating_sub(format::in_blocks(self.size))
     }

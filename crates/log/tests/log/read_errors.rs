@@ -42,6 +42,29 @@ fn opening_waits_for_reads_that_fail_for_a_while_and_then_refuses_without_a_chan
 }
 
 #[test]
+fn a_segment_whose_first_commit_has_failed_need_not_be_readable() {
+    for commits in 1..12 {
+        let (disk, bytes) = tiles(commits, SMALL_BUDGET);
+        let mut log = open(&disk, SMALL_BUDGET);
+        // This seals the segment, and the upkeep then makes the next.
+        log.insert(1, 0, &[7; 40_000]);
+        finish_upkeep(&mut log);
+        log.put(b"refused", b"");
+        disk.fail_next_sync();
+        assert!(log.commit(0).is_err());
+        drop(log);
+        disk.fail_reads(files(&disk, ".log").last().unwrap(), 0..u64::MAX, FOR_GOOD).unwrap();
+
+        let mut log = open(&disk, SMALL_BUDGET);
+        assert!(!log.opened_damaged() && log.get(b"refused").is_none() && refill(&mut log, &bytes) == 0);
+        log.put(b"saved", b"");
+        log.commit(0).unwrap();
+        disk.crash(commits);
+        assert!(open(&disk, SMALL_BUDGET).get(b"saved").is_some() && is_clean(&disk));
+    }
+}
+
+#[test]
 fn a_block_of_the_tail_that_stays_unreadable_is_damage_and_never_a_torn_write() {
     let (base, bytes) = tiles(20, None);
     let tail = files(&base, ".log").remove(0);

@@ -270,3 +270,20 @@ fn commits_go_on_when_the_last_inodes_are_taken_during_a_seal() {
     disk.crash(0);
     assert_eq!(open(&disk, None).held(1).first(), Some(&(0..5000 * 60)));
 }
+
+#[test]
+fn a_commit_that_finds_no_room_leaves_the_tail_its_own() {
+    let disk = SimDisk::new(0);
+    disk.allow_set_aside();
+    let mut log = open(&disk, Some(4 << 20));
+    log.put(b"first", b"");
+    log.commit(0).unwrap();
+    disk.set_greed(1.0);
+    log.insert(0, 0, &[7; 400_000]);
+    assert!(log.commit(0).is_err());
+    drop(log);
+
+    let mut log = open(&disk, Some(4 << 20));
+    log.insert(0, 0, &[7; 20_000]);
+    log.commit(0).unwrap();
+}

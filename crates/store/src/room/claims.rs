@@ -19,6 +19,8 @@ const SMALL_DISK: u64 = 4 << 30;
 const ECHO_FACTOR: u64 = 4;
 /// A batch of rounds may have this part of the reserve. A step of both lanes then fits in the room that rounds leave.
 const BATCHES_IN_RESERVE: u64 = 128;
+/// The room for several starts.
+const ROOM_TO_START: u64 = 16 << 10;
 /// About two frames.
 const LEAST_INTAKE: u64 = 2 << 10;
 
@@ -95,7 +97,7 @@ impl Store {
             // A disk cannot be passed, so no window comes before the last is pruned. That paces this node's rounds too.
             () => {
                 let windows = run.pruned + 2 * (self.claims_window() + SNAPSHOT_SPACING);
-                let part = self.room_for_rounds() / ECHO_FACTOR / self.schema.team.nodes.len() as u64;
+                let part = self.sure_room_for_rounds() / ECHO_FACTOR / self.schema.team.nodes.len() as u64;
                 Some(in_step().min(windows).min(run.durable().max(run.pruned) + part.max(LEAST_INTAKE)))
             }
         }
@@ -103,7 +105,11 @@ impl Store {
 
     /// Whether the disk is so full that this node starts no round, and takes no teammate's.
     pub fn lacks_room_for_rounds(&self) -> bool {
-        self.log.is_disk_the_limit() && self.room_for_rounds() == 0
+        self.log.is_disk_the_limit() && self.sure_room_for_rounds() == 0
+    }
+
+    fn sure_room_for_rounds(&self) -> u64 {
+        self.room_for_rounds().min(self.log.sure_room().saturating_sub(ROOM_TO_START))
     }
 
     fn room_for_rounds(&self) -> u64 {

@@ -76,6 +76,8 @@ struct State {
     sets_aside: bool,
     fails_writes: bool,
     capacity: Option<u64>,
+    /// The chance that another program takes all free room just before an operation.
+    greed: f64,
     /// The files that a snapshot of the file system has, which keep their room when they are removed.
     frozen: Vec<Arc<Mutex<SimFile>>>,
     most_files: Option<usize>,
@@ -93,6 +95,9 @@ struct State {
 impl State {
     /// Accounts for an operation that changes the disk.
     fn operate(&mut self) -> io::Result<()> {
+        if self.greed > 0.0 && self.random.random_bool(self.greed) {
+            self.capacity = Some(self.used());
+        }
         match &mut self.faults.halt_in {
             Some(0) => self.faults.halted = true,
             Some(left) => *left -= 1,
@@ -180,6 +185,7 @@ impl SimDisk {
             sets_aside: false,
             fails_writes: false,
             capacity,
+            greed: 0.0,
             frozen: Vec::new(),
             most_files: None,
             faults: Faults::default(),
@@ -253,6 +259,11 @@ impl SimDisk {
     /// Limits the total size of the files. A capacity of [`used`](Self::used) or less is a full disk.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         lock(&self.state).capacity = bytes;
+    }
+
+    /// Has another program take all free room before any operation, with this chance.
+    pub fn set_greed(&self, chance: f64) {
+        lock(&self.state).greed = chance;
     }
 
     /// Takes a snapshot of the file system, so that today's files keep their room when they are removed, or deletes that.
