@@ -32,6 +32,18 @@ The same, with f13f1fa6 and then 5c030ed7. Both have the scenario of f13f1fa6, w
 
 A node takes 0.92 of the processor time, and 1.2 MB more. The new code had the quieter host in two of the pairs. [200 teams and `fleet`](full-host.md) still have late records.
 
+### Whole shifts on `"auto"`
+
+Seeds 450001 to 450003, with f13f1fa6 and then 47f7f77a. Shares are means.
+
+| shift | shares | late in each run | urgent p99 of 47f7f77a, ms |
+| --- | --- | --- | --- |
+| `kestrel` | 89.7 / 76.9; 90.3 / 78.4 | 9, 1, 3; none of 8.97 million | 221 |
+| `patchy` | 93.7 / 88.3; 95.9 / 95.8 | 0, 3, 1; none of 9.23 million | 213 |
+| `tube` | 76.6 / 37.1; 79.2 / 45.6 | None with either, of 5.36 million | 211 |
+
+The slowest delivery of 47f7f77a took 411 ms, and no promise broke. Of `kestrel`'s usable air, useful bulk rose from 63.1 to 64.3%, and idle time fell from 3.3 to 2.3%.
+
 ## Worse than 0.8.0
 
 The named bugs have since been mended: see [rounds-wait-for-room.md](rounds-wait-for-room.md) and [the test's correction](test-corrections.md#a-first-log-that-is-shown-a-made-up-floor).

@@ -8,7 +8,7 @@ say what it does, and `--control` leaves the trigger out. To play one by hand:
     RILLE=target/debug/rille RILLE_ROS2=target/debug/rille-ros2 PYTHONPATH=tests/bugs/labs python SCRIPT
 
 A script's line `# Variants: --one, --other --two` names further ways to play it. In `fixed/`, `# Open variants:` names
-those that still show a bug. Scripts of upgrades need the releases $RILLE_05 to $RILLE_07, which `scripts/test` builds.
+those that still show a bug. Scripts of upgrades need the releases $RILLE_05 to $RILLE_08, which `scripts/test` builds.
 """
 
 import contextlib

@@ -151,6 +151,18 @@ fn a_node_starts_whenever_a_program_takes_the_room_that_it_frees() {
     }
 }
 
+#[test]
+#[should_panic(expected = "StorageFull")]
+fn a_node_starts_any_number_of_times_while_a_program_takes_all_that_is_freed() {
+    let team = &mut team_on_disks(3, Some(4 * MIB), 24 * MIB);
+    hold(team, 300, 200);
+    team.disks[0].set_greed(1.0);
+    for _ in 0..300 {
+        team.reboot(0);
+        team.run(1);
+    }
+}
+
 /// Demands a list of all tasks, each with a number above `fence`. Returns the highest.
 fn raised(answer: &Notice, tasks: usize, fence: u64) -> u64 {
     let Notice::Claim(_, Outcome::Mine(held)) = answer else { panic!("{answer:?}") };

@@ -97,7 +97,9 @@ impl Store {
     /// Notes new limits in the commit that is about to begin, if it is the boot's first or goes beyond the last.
     pub(crate) fn renew_limits(&mut self) {
         let (&PastBounds { noted, given, .. }, now) = (&self.bounds, self.versions.at(self.wall_ms));
-        let is_ending = std::mem::take(&mut self.bounds.is_lease_ending) && self.log.has_stamp();
+        let has_lost_stamp = !self.log.has_stamp() && self.bounds.showable_next.is_some();
+        let is_ending =
+            std::mem::take(&mut self.bounds.is_lease_ending) && self.log.has_stamp() || has_lost_stamp;
         let is_passed = |limits: RisingLimits| {
             given.bulk > limits.at(self.now).bulk
                 || given.urgent > limits.at(self.now).urgent
