@@ -19,6 +19,9 @@ pub struct Capacity {
     pub budget: Option<u64>,
     /// What its log can take of a small disk.
     pub disk: Option<u64>,
+    /// Whether task names fill what records leave of that disk. It is an item of its own.
+    #[serde(skip)]
+    pub is_filled: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -29,8 +32,8 @@ pub struct Capacities {
 }
 
 impl Capacities {
-    pub fn restore(&mut self, node: NodeId, capacity: Capacity) {
-        self.limited.insert(node, capacity);
+    pub fn restore(&mut self, node: NodeId, (capacity, is_filled): (Capacity, bool)) {
+        self.limited.insert(node, Capacity { is_filled, ..capacity });
     }
 
     /// Returns whether it is news.
@@ -43,14 +46,20 @@ impl Capacities {
         is_news
     }
 
+    pub fn learn_filled(&mut self, node: NodeId) {
+        self.learn(node, Capacity { is_filled: true, ..self.of(node) });
+    }
+
     pub fn say(&mut self, me: NodeId, snapshot: bool, items: &mut Vec<Item>) {
         if take(&mut self.is_unsaid) || snapshot && self.of(me) != Capacity::default() {
             items.push(Item::Capacity(self.of(me)));
+            items.extend(self.of(me).is_filled.then_some(Item::Filled));
         }
     }
 
     pub fn save(&mut self, outputs: &mut impl Extend<Output>) {
-        outputs.extend(take(&mut self.unsaved).iter().map(|node| Key::Capacity(node).save(&self.of(node))));
+        let unsaved = take(&mut self.unsaved).iter().map(|node| (node, self.of(node)));
+        outputs.extend(unsaved.map(|(node, it)| Key::Capacity(node).save(&(it, it.is_filled))));
     }
 
     fn of(&self, node: NodeId) -> Capacity {

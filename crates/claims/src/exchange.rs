@@ -82,6 +82,7 @@ impl Claims {
                     self.excuse_lost_disk()
                 }
                 Item::Capacity(capacity) if linked => drop(self.capacities.learn(from, capacity)),
+                Item::Filled if linked => self.capacities.learn_filled(from),
                 Item::RollCall(node, number) => self.hear_roll_call(node, (from, boot, number)),
                 Item::Testimony(node, question, testimony) => {
                     self.hear_testimony(from, node, question, testimony)
@@ -100,6 +101,7 @@ impl Claims {
                 | Item::Hail(..)
                 | Item::Present(_)
                 | Item::Capacity(_)
+                | Item::Filled
                 | Item::Excused(..)
                 | Item::Boot(..)
                 | Item::Boots(..)

@@ -30,7 +30,7 @@ pub enum Key {
     Past,
     /// Where a node has last run.
     Generation(NodeId),
-    /// What a node can store.
+    /// What a node can store, followed by whether names fill its disk. Up to 0.8.0 there was no such flag.
     Capacity(NodeId),
     /// The newcomers that may have run, though this node has not heard of that.
     Unwitnessed,
@@ -108,7 +108,9 @@ impl Claims {
             }
             Key::Retirement(node) => self.retirements.restore(node, decode(value)?),
             Key::Generation(node) => self.generations.restore(node, decode(value)?),
-            Key::Capacity(node) => self.capacities.restore(node, decode(value)?),
+            Key::Capacity(node) => {
+                self.capacities.restore(node, decode(value).or_else(|| Some((decode(value)?, false)))?)
+            }
             Key::Unwitnessed => self.unwitnessed = decode(value)?,
             Key::Asked => self.own_grants = Some(OwnGrants::new(decode(value)?)),
             Key::Ending(task) => {

@@ -135,6 +135,8 @@ pub enum Item {
     Notice(u32, String),
     /// These boots of this node may have confirmed grants of earlier ones.
     Confirmers(NodeId, Vec<BootId>),
+    /// Follows a [`Capacity`](Self::Capacity) whose disk is filled.
+    Filled,
 }
 
 /// What a node can say about a task. A ballot's owner asks for votes by casting its own.
@@ -206,7 +208,7 @@ impl Message {
             | Item::RollCall(node, _)
             | Item::Testimony(node, ..)
             | Item::Excused(node, _) => node.is_valid(),
-            Item::Resend(_) | Item::Capacity(_) | Item::Present(_) | Item::Notice(..) => true,
+            Item::Resend(_) | Item::Capacity(_) | Item::Filled | Item::Present(_) | Item::Notice(..) => true,
             Item::Roster(roster) => roster.fits(config),
         };
         (roster.size >= known.size && message.items.iter().all(fits)).then_some(message)

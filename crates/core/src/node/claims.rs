@@ -13,7 +13,7 @@ use rille_claims::{
     Sighting, TaskState, TaskView,
 };
 use rille_log::RunNo;
-use rille_store::{Section, Stage, Store, largest_batch, largest_in_budget, most_room_of_tasks};
+use rille_store::{Section, Stage, Store, largest_batch, largest_in_budget};
 use rille_types::{NodeId, NodeSet, Role, Roles, Time};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
@@ -199,7 +199,7 @@ impl Node {
 
     /// Every node keeps a task's name until it is closed, so each voter and member must have room for it.
     fn check_room_for_task(&self) -> Result<(), Refusal> {
-        let is_spent = |(_, capacity): &(_, _)| self.store.room_of_tasks() > most_room_of_tasks(*capacity);
+        let is_spent = |(node, capacity): &(_, _)| !self.store.has_room_for_name(*node, *capacity);
         let spent: NodeSet =
             self.claims.machine.capacities().filter(is_spent).map(|(node, _)| node).collect();
         let spent = spent & self.store.keeping_teammates();

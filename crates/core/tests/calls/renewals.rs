@@ -189,15 +189,18 @@ fn renewals_fit_beside_more_names_than_would_now_be_admitted() {
 
 #[test]
 fn names_leave_room_for_a_retirement_on_disks_that_are_full_of_owed_records() {
-    let team = &mut team_on_disks(4, None, 16 * MIB);
-    team.run(3);
-    team.in_range[3] = false;
-    team.fill(0);
-    team.run(5);
-    assert!((500..8000).contains(&claim_names(team, 8000, 242)));
-    assert_eq!(ask(team, [Request::Retire(NodeId(3))]), Some(vec![Outcome::Done]));
-    team.run(30);
-    assert_eq!(ask(team, [Request::Claim("next".into())]), Some(vec![Outcome::Granted { fence: 1 }]));
+    for claimants_disk in [16 * MIB, 1 << 40] {
+        let team = &mut team_on_disks(4, None, 16 * MIB);
+        team.run(3);
+        team.in_range[3] = false;
+        team.fill(0);
+        team.disks[0].set_capacity(Some(claimants_disk));
+        team.run(5);
+        assert!((500..8000).contains(&claim_names(team, 8000, 242)));
+        assert_eq!(ask(team, [Request::Retire(NodeId(3))]), Some(vec![Outcome::Done]));
+        team.run(30);
+        assert_eq!(ask(team, [Request::Claim("next".into())]), Some(vec![Outcome::Granted { fence: 1 }]));
+    }
 }
 
 #[test]

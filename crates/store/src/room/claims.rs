@@ -25,12 +25,12 @@ const ROOM_TO_START: u64 = 16 << 10;
 const LEAST_INTAKE: u64 = 2 << 10;
 
 /// The bytes of rounds that a node with this capacity can answer at once. A budget can be passed, and a disk cannot.
-pub fn largest_batch(Capacity { budget, disk }: Capacity) -> u64 {
+pub fn largest_batch(Capacity { budget, disk, .. }: Capacity) -> u64 {
     disk.map_or(u64::MAX, |_| Log::reserve_for(budget.unwrap_or(u64::MAX)) / BATCHES_IN_RESERVE)
 }
 
 /// The room of task names at which a node with this capacity can take no more.
-pub fn most_room_of_tasks(Capacity { budget, disk }: Capacity) -> u64 {
+fn most_room_of_tasks(Capacity { budget, disk, .. }: Capacity) -> u64 {
     // Most of an entry's room is used only while the checkpoints are rewritten, so claims stop at about twice the budget. A disk
     // cannot be passed as a budget can, so there names stop while the checkpoints can still be rewritten.
     let in_budget = budget.map_or(u64::MAX, |budget| budget.saturating_add(budget / 2));
@@ -55,7 +55,30 @@ impl Store {
         let is_close = |said: &u64| (*said..=said + said / 2).contains(&bytes);
         let fresh = || Some(bytes / 64 * 63).filter(|_| bytes < SMALL_DISK);
         let disk = said.disk.filter(is_close).or_else(fresh).filter(|_| self.log.is_disk_the_limit());
-        Capacity { budget: self.schema.team.disk_budget, disk }
+        Capacity {
+            budget: self.schema.team.disk_budget,
+            disk,
+            is_filled: disk.is_some() && self.do_names_fill_disk(),
+        }
+    }
+
+    /// Whether a teammate with this capacity has room for one more name. Its records stop the others only while it is in reach.
+    pub fn has_room_for_name(&self, node: NodeId, capacity: Capacity) -> bool {
+        self.room.of_tasks <= most_room_of_tasks(capacity)
+            && (!capacity.is_filled || self.out_of_reach().contains(node))
+    }
+
+    fn do_names_fill_disk(&self) -> bool {
+        let fill = |lasting| {
+            self.room.of_tasks
+                > most_room_of_tasks(Capacity {
+                    disk: Some(self.disk_for_names(lasting)),
+                    ..Capacity::default()
+                })
+        };
+        // Adding up the lasting bytes takes long.
+        self.log.is_disk_the_limit()
+            && (fill(0) || self.is_tight(0) && fill(self.log.used()) && fill(self.lasting_bytes()))
     }
 
     /// Their checkpoints must be rewritten without the part of the reserve that is only for commits. Between rewrites they take half
@@ -139,11 +162,7 @@ impl Store {
     /// team retires a node or hands tasks back. Messages alone never cause this, since they can be pruned.
     pub fn are_tasks_too_many(&self) -> bool {
         let table = self.room.of_tasks;
-        // Adding these up takes long.
-        let lasting = if self.log.is_disk_the_limit() && self.is_tight(0) { self.lasting_bytes() } else { 0 };
-        let fill_disk =
-            table > most_room_of_tasks(Capacity { budget: None, disk: Some(self.disk_for_names(lasting)) });
-        if self.log.is_disk_the_limit() && fill_disk {
+        if self.do_names_fill_disk() {
             return true;
         }
         let is_spent = self.is_overdrawn() || self.is_full(Class::Claims);
@@ -152,12 +171,7 @@ impl Store {
         };
         table > budget / 4
             && table + self.lasting_bytes()
-                > most_room_of_tasks(Capacity { budget: Some(budget), disk: None })
-    }
-
-    /// The room that the entries of the claims take, which is mostly that of task names.
-    pub fn room_of_tasks(&self) -> u64 {
-        self.room.of_tasks
+                > most_room_of_tasks(Capacity { budget: Some(budget), ..Capacity::default() })
     }
 
     /// The bytes of records that are owed, and of values.
