@@ -247,7 +247,10 @@ impl Store {
         }
         let (last, earlier) = kept.split_first().unwrap_or((&(0..0), &[]));
         let key = table::key(table::REPLICATED, &no.to_be_bytes());
-        table::save(&mut self.log, &key, &(last.end, last.start, earlier));
+        match earlier {
+            [] => table::save(&mut self.log, &key, &(last.end, last.start)),
+            _ => table::save(&mut self.log, &key, &(last.end, last.start, earlier)),
+        }
     }
 
     /// It is also done before any pruning, so that no crash forgets why a record could go.

@@ -254,7 +254,10 @@ impl Store {
     /// Drops the bytes of a run before `end`.
     pub(super) fn prune_until(&mut self, no: RunNo, end: u64) {
         self.note_observed(no);
-        self.note_replicated(no);
+        // Nobody waits for claim messages.
+        if self[no].name.kind != self.schema.claims {
+            self.note_replicated(no);
+        }
         self.log.discard(no, 0..end);
         self.runs.get_mut(no).pruned = end;
         if self[no].recalled_from.is_some() {
