@@ -14,7 +14,7 @@ use rille_claims::{
 };
 use rille_log::RunNo;
 use rille_store::{Section, Stage, Store, largest_batch, largest_in_budget};
-use rille_types::{NodeId, NodeSet, Role, Roles, Time};
+use rille_types::{BootId, NodeId, NodeSet, Role, Roles, Time};
 use rille_wire::RunName;
 use rille_wire::intervals::Class;
 
@@ -24,12 +24,14 @@ use super::Node;
 use super::pieces::{self, Mail, Pieces};
 use super::write::check_name;
 use crate::subscription::{Floors, RunCursor, cursors};
-use crate::{CallId, Deferred, Notice, Refusal, Token};
+use crate::{CallId, Deferred, Event, Notice, Refusal, Token};
 
 pub struct ClaimsHost {
     pub machine: Claims,
     inbox: RunCursor,
     pieces: Pieces,
+    /// For each boot with an unfinished message, the last piece. The token stays before those, so that a restart reads them again.
+    unfinished: BTreeMap<(NodeId, BootId), Event>,
     /// How far the machine has read. It is saved in the same commit as the machine's state.
     token: Token,
     watch: Watch,
@@ -94,6 +96,7 @@ impl ClaimsHost {
             machine,
             inbox,
             pieces: Pieces::default(),
+            unfinished: BTreeMap::new(),
             token,
             watch: Watch::default(),
             open: BTreeMap::new(),
@@ -256,7 +259,7 @@ impl Node {
         if self.claims.machine.looks_at() <= now {
             self.look_for_retirees(now);
         }
-        let ClaimsHost { machine, inbox, pieces, token, .. } = &mut self.claims;
+        let ClaimsHost { machine, inbox, pieces, unfinished, token, .. } = &mut self.claims;
         let has_mail = grown.iter().filter(|no| inbox.grown(&self.store, **no)).count() > 0;
         if has_mail {
             while let Some(event) =
@@ -264,20 +267,30 @@ impl Node {
             {
                 let (from, boot) = (event.place.origin, event.place.boot);
                 match pieces.join(&event) {
-                    // The token stays before it, so that a restart reads it again from its start.
-                    Mail::Unfinished if self.store.has_room(Class::Key) => continue,
-                    // Its pieces can then be pruned, and a restart asks for a snapshot.
-                    Mail::Unfinished => {}
+                    Mail::Unfinished => {
+                        unfinished.insert((from, boot), event);
+                        continue;
+                    }
                     _ if (from, boot) == (self.store.me, self.store.boot) => {}
                     Mail::Message(message) => machine.receive(now, from, boot, &message),
                     Mail::Missed => machine.missed(now, from),
                 }
+                unfinished.remove(&(from, boot));
                 token.advance(&event);
             }
             cursors::save(&mut self.store, cursors::CLAIMS, &[], token);
         }
         if has_mail || machine.poll_at() <= now {
             self.step_claims(now);
+        }
+    }
+
+    /// Lets a full node prune the pieces of unfinished messages, whose rest may not come before that. A restart then asks for a snapshot.
+    pub(super) fn pass_unfinished_claims(&mut self) {
+        let ClaimsHost { unfinished, token, .. } = &mut self.claims;
+        if !unfinished.is_empty() && !self.store.has_room(Class::Key) {
+            std::mem::take(unfinished).values().for_each(|event| token.advance(event));
+            cursors::save(&mut self.store, cursors::CLAIMS, &[], token);
         }
     }
 

@@ -421,6 +421,7 @@ impl Node {
         self.note_subscribed();
         self.store.count_ages(now);
         if tight {
+            self.pass_unfinished_claims();
             self.prune(now, has_room, Pruning::All);
         } else if self.store.holds_spent() || self.store.holds_aged() {
             self.prune(now, true, Pruning::Spent);

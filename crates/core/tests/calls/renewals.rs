@@ -227,3 +227,26 @@ fn a_voter_is_refilled_at_the_limit_of_names() {
     }
     assert!(team.nodes[4].status(team.now).voting);
 }
+
+#[test]
+fn a_voter_is_refilled_though_its_disk_fills_in_the_middle_of_the_snapshots() {
+    for received in [200_000, 400_000, 600_000] {
+        let team = &mut team_on_disks(3, None, 64 * MIB);
+        assert_eq!(hold(team, 2000, 242), 2000);
+        team.run(30);
+        team.replace_disk(2, small_disk(9, 64 * MIB));
+        team.run(1);
+        let before = team.disks[2].device_bytes();
+        while team.disks[2].device_bytes() < before + received {
+            team.step();
+        }
+        assert!(!team.nodes[2].status(team.now).voting);
+        team.in_range[2] = false;
+        team.run(2);
+        fill(&team.disks[2]);
+        team.run(2);
+        team.in_range[2] = true;
+        team.run(120);
+        assert!(team.nodes[2].status(team.now).voting, "{received}");
+    }
+}
