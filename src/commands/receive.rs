@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rille_client::proto::transfer::State;
-use rille_client::{Client, Error, Transfer};
+use rille_client::{Client, Error, Status, Transfer};
 
 use super::client::{Output, PENDING, Target, Timeout, files, text};
 
@@ -49,11 +49,14 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     args.target.run(async |client| {
         let Some(status) = args.timeout.wait(client.status()).await? else { return Ok(PENDING.into()) };
-        let has_files = status.types.iter().any(|kind| kind.files && kind.name == args.kind);
-        ensure!(has_files, "the team file has no type {:?} with `files = true`", args.kind);
+        let mut is_known = knows_type(&status, &args)?;
         args.into.read_dir().with_context(|| format!("cannot save in {}", args.into.display()))?;
         let client = client.with_patience(Duration::MAX);
         let work = async {
+            while !is_known {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                is_known = knows_type(&client.status().await?, &args)?;
+            }
             match &args.name {
                 Some(name) => take(&client, &args, name, args.id).await.map(|()| ExitCode::SUCCESS),
                 None => take_all(&client, &args).await,
@@ -61,6 +64,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         };
         Ok(args.timeout.wait(work).await?.unwrap_or(PENDING.into()))
     })
+}
+
+/// False while a revision may yet bring it.
+fn knows_type(status: &Status, Args { kind, no_follow, .. }: &Args) -> rille_client::Result<bool> {
+    let cause = || format!("the team file has no type {kind:?} with `files = true`");
+    match status.types.iter().find(|it| it.name == *kind) {
+        Some(found) if found.files => Ok(true),
+        None if status.may_lack_revision && *no_follow => {
+            Err(Error::CatchingUp(format!("{}, and the node may lack a revision", cause())))
+        }
+        None if status.may_lack_revision => Ok(false),
+        _ => Err(Error::Invalid(cause())),
+    }
 }
 
 async fn take(client: &Client, args: &Args, name: &str, id: Option<u64>) -> rille_client::Result<()> {

@@ -69,10 +69,10 @@ impl Backup {
         let draft = path.with_added_extension("partial");
         keep_signs_of_move(&draft, Some(source))?;
         let lock = take_draft(&draft).with_context(|| draft.display().to_string())?;
-        let (device, mut left_free) = (device_of(&draft)?, 0);
+        let mut left_free = 0;
         for dir in [source.path().to_owned(), source.log(), source.files()].iter().filter(|dir| dir.exists())
         {
-            left_free = left_free.max(if device_of(dir)? == device { LEFT_FREE } else { 0 });
+            left_free = left_free.max(if may_share_disk(dir, &draft)? { LEFT_FREE } else { 0 });
         }
         Ok(Self { source: source.clone(), draft: NodeDir::new(draft), path, left_free, _lock: lock })
     }
@@ -198,6 +198,12 @@ fn take_draft(path: &Path) -> Result<File> {
         if folders.contains(&it) { fs::remove_dir_all(it) } else { fs::remove_file(it) }?;
     }
     Ok(lock)
+}
+
+/// A stacked file system, such as an overlay, has a device of its own, and the size of the one that it writes to.
+fn may_share_disk(one: &Path, other: &Path) -> Result<bool> {
+    let size = |path| rustix::fs::statvfs(path).map(|disk| disk.f_blocks * disk.f_frsize);
+    Ok(device_of(one)? == device_of(other)? || size(one)? == size(other)?)
 }
 
 /// That of the mount, which the subvolumes of a Btrfs share, unlike the one that `stat` gives.

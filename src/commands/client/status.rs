@@ -210,6 +210,7 @@ impl Printable for Status {
             "role": self.role,
             "voting": self.voting,
             "revision": self.revision,
+            "may_lack_revision": self.may_lack_revision,
             "recovered": self.recovered,
             "anonymous": self.is_anonymous,
             "roster": self.roster,
