@@ -72,34 +72,37 @@ fn the_end_of_a_slow_line_is_not_called_up_thirty_seconds_after_it_has_stopped()
     assert_ne!(states[26], NodeState::Up, "it is still called up");
 }
 
-/// What the first node of a line says of the last, in each second from `from` on.
-fn end_of_line(faults: &str, from: u64) -> Vec<NodeView> {
-    let body = format!(
-        r#"duration = "5m"
-        topology = [{{ lines = [["a", "b", "c", "d", "e", "f", "g", "h"]] }}]
-        fault = [{faults}]"#
-    );
-    let mut simulation = start(&scenario("abcdefgh", &body)).skip_invariants();
-    let views = (1..from + 30).filter_map(|second| {
-        simulation.run_until(seconds(second));
-        let is_paused = faults.contains("pause") && (40..from).contains(&second);
-        let bulletins = if is_paused { None } else { simulation.bulletins(NodeId(0)) };
-        Some(judge(&bulletins?).nodes.remove(7)).filter(|_| second >= from)
+/// What the first node of a long line says of the last, five times a second once the `outage` of 35 s has ended.
+fn end_of_line(outage: (u8, FaultKind), has_died: bool) -> Vec<NodeState> {
+    const NAMES: &str = "abcdefghijklmnop";
+    let line = Vec::from_iter(NAMES.chars().map(String::from));
+    let mut scenario = scenario(NAMES, &format!("duration = \"5m\"\ntopology = [{{ lines = [{line:?}] }}]"));
+    let fault = |at, (node, kind), length| Fault {
+        at: seconds(at),
+        node: NodeId(node),
+        kind,
+        length: Duration::from_secs(length),
+    };
+    scenario.faults = vec![fault(40, outage, 35)];
+    scenario.faults.extend(has_died.then(|| fault(50, (15, FaultKind::Kill), 200)));
+    let mut simulation = start(&scenario).skip_invariants();
+    let is_asked = |step: &u64| outage.0 != 0 || !(200..=375).contains(step);
+    let states = (1..550).filter(is_asked).filter_map(|step| {
+        simulation.run_until(seconds(0) + Duration::from_millis(200 * step));
+        Some(judge(&simulation.bulletins(NodeId(0))?).nodes[15].state).filter(|_| step > 375)
     });
-    views.collect()
+    states.collect()
 }
 
 #[test]
 fn a_rover_that_has_died_behind_a_break_is_not_called_up_when_that_ends() {
-    let death = r#"{ at = "55s", node = "h", kind = "kill", for = "3m" }"#;
-    for (node, kind) in [("b", "kill"), ("a", "pause")] {
-        let outage = format!(r#"{{ at = "40s", node = "{node}", kind = "{kind}", for = "35s" }}"#);
-        let dead = end_of_line(&format!("{outage}, {death}"), 76);
-        assert!(dead.iter().all(|view| view.state != NodeState::Up), "{kind}: {dead:?}");
-        assert_eq!(dead.last().unwrap().state, NodeState::OutOfReach, "{kind}");
-        let alive = end_of_line(&outage, 76);
-        assert_eq!(alive.last().unwrap().state, NodeState::Up, "{kind}");
-    }
+    let outages = [(1, FaultKind::Kill), (0, FaultKind::Pause)];
+    let called_up = outages.map(|outage| {
+        let (dead, alive) = (end_of_line(outage, true), end_of_line(outage, false));
+        assert_eq!([dead.last(), alive.last()], [Some(&NodeState::OutOfReach), Some(&NodeState::Up)]);
+        dead.iter().filter(|state| **state == NodeState::Up).count()
+    });
+    assert_eq!(called_up, [0, 0]);
 }
 
 #[test]
