@@ -30,11 +30,7 @@ impl Cancellations {
             self.awaited.remove(&id);
             self.told.extend(is_told.then_some(id));
         }
-        let may_have = |node: &&str| {
-            let is_sent = !file.offered && catalog.awaited(file).any(|it| it == *node);
-            !catalog.retired.contains(*node) && (is_sent || catalog.progress(id, node).is_some())
-        };
-        let nodes: Vec<_> = catalog.addressees(file).filter(may_have).map(String::from).collect();
+        let nodes: Vec<_> = catalog.possible_holders(id, file).map(String::from).collect();
         if self.told.remove(&id) || nodes.is_empty() {
             return true;
         }

@@ -211,6 +211,19 @@ impl Catalog {
         self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
     }
 
+    /// The unretired teammates that may have an own file. Before a revision, any voter or member may have been in its `to`.
+    pub fn possible_holders<'a>(&'a self, id: FileId, file: &'a Manifest) -> impl Iterator<Item = &'a str> {
+        let is_revised = self.shared.identity.revision() > 0;
+        let may_have = move |(node, name): &(NodeId, &str)| {
+            let was_sent = is_revised && self.roles.keepers().contains(*node)
+                || self.awaited(file).any(|it| it == *name);
+            !file.offered && was_sent || self.progress.get(&id).is_some_and(|notes| notes.contains_key(*name))
+        };
+        let nodes = self.team.everyone().iter().map(|node| (node, self.team.nodes[node.index()].as_str()));
+        let holders = nodes.filter(may_have).map(|(_, name)| name);
+        holders.filter(|name| *name != self.me && !self.retired.contains(*name))
+    }
+
     fn heard_since_loss(&self, id: FileId) -> NodeSet {
         let is_since = |at: &Instant| self.lost_since.get(&id).is_some_and(|since| at > since);
         self.heard_at.iter().filter(|(_, at)| is_since(at)).map(|(node, _)| *node).collect()
