@@ -17,6 +17,12 @@ pub fn owed_by(reach: &Reach, holder: NodeId) -> Owed {
     let is_listed = |debt: &Debt| reach.bulletins.nodes.contains(debt.node);
     let mut blocked = Vec::new();
     if let Some((debt, said)) = figures.blocked.filter(|(debt, _)| is_listed(debt)) {
+        // With several radios, the one that is up may leave the type out.
+        let is_back = reach.hops(debt.node).is_some() && figures.radios.is_empty();
+        let said = match (said, figures.waiting.first()) {
+            (Obstacle::OutOfReach, Some((kind, _))) if is_back => Obstacle::Unknown(*kind),
+            _ => said,
+        };
         let is_vague = matches!(said, Obstacle::Unknown(_) | Obstacle::Stalled(_));
         blocked
             .push((debt, obstacle(reach, holder, figures, debt.node).filter(|_| is_vague).unwrap_or(said)));

@@ -50,11 +50,13 @@ fn link(reach: &Reach, ends @ [a, b]: [NodeId; 2]) -> Option<LinkView> {
             Some(LinkView { ends: [other, end], ..bare(LinkCondition::OneWay, word.age) })
         }
         (Some(_), None) => {
-            let age = sides
-                .iter()
-                .filter_map(|(end, other)| reach.loss_of(*end, *other))
-                .map(|(_, age)| age)
-                .min()?;
+            let lost = sides.iter().filter_map(|(end, other)| reach.loss_of(*end, *other));
+            // A witness names only a few lost links. The others show in the last word of an end that is cut off.
+            let last_word = |&(end, other): &(NodeId, NodeId)| {
+                let word = links.get(&end).filter(|_| reach.state(end).is_cut_off())?;
+                word.said.neighbours.contains(other).then_some(word.age)
+            };
+            let age = lost.map(|(_, age)| age).min().or_else(|| sides.iter().find_map(last_word))?;
             let is_in_doubt = *is_meeting && ends.contains(&reach.bulletins.me);
             Some(bare(if is_in_doubt { LinkCondition::Unknown } else { LinkCondition::Gone }, age))
         }

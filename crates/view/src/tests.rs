@@ -135,6 +135,23 @@ fn a_node_that_has_moved_is_up_and_only_its_old_link_has_gone() {
 }
 
 #[test]
+fn a_link_that_its_witness_had_no_room_to_name_has_gone_too() {
+    let mut team = line(3);
+    links_of(&mut team, 1).neighbours.remove(NodeId(2));
+    assert_eq!(link_states(&team), [LinkCondition::Up, LinkCondition::Gone]);
+}
+
+#[test]
+fn no_debt_is_out_of_reach_of_a_node_that_is_up() {
+    let (mut team, gas) = (line(3), TypeMark::of_name("gas"));
+    figures_of(&mut team, 1).waiting = vec![(gas, 1000)];
+    figures_of(&mut team, 1).blocked = Some((debt(2), Obstacle::OutOfReach));
+    assert_eq!(judge(&team).nodes[1].blocked, [(debt(2), Obstacle::Unknown(gas))]);
+    lose(&mut team, 1, 2, 1000);
+    assert_eq!(judge(&team).nodes[1].blocked, [(debt(2), Obstacle::OutOfReach)]);
+}
+
+#[test]
 fn a_node_in_a_crowd_has_stopped_once_it_is_overdue_for_all() {
     for (size, verdict) in [(30, OutOfReach), (4, Up)] {
         let mut team = team(size, |_, _| true);

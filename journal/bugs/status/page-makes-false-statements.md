@@ -21,14 +21,17 @@ The chart of backlogs draws eight nodes, with no note. `rille view` on a wrong d
 **Cause,** from reading. A node forgets `last_linked` when it reopens (`link_state` in `crates/core/src/node/bulletins/own.rs`). `LostLink::silence` counts from when both directions last worked.
 Links from before a break still count as current (`spoken` in `crates/view/src/reach.rs`). A node names at most four lost links. The others are not traced.
 
-**Fixed.** The first four rows.
+**Fixed.** All rows but those of the blocked frames and the retired sender.
 
 - Without a witness, the page says that no node in reach can tell when the rover was last heard.
 - A link's silence counts from the last frame of a steady link, one-way too.
 - What a node had said before it was cut off counts for nothing when a way to it returns, until its next edition, or for as long as the break and at most 20 s. A pause of the page's node is such a break.
   Letting those words lapse was rejected: nobody tells an unchanged one again, so a line would stay unknown for minutes.
 - A node that nobody hears says that of itself.
+- A debt to a node that is up is not out of reach, but unknown.
+- A lost link that its witness had no room to name shows by the last word of its other end.
 
-**Open.** The other rows, and the smaller things. Each node's word has its own age, so the first of those may be beyond mending, and a node still names four lost links.
+**Open.** Those two rows, which were not traced, and the smaller things.
 
-**Test.** `a_rover_that_has_died_behind_a_break_is_not_called_up_when_that_ends`, `a_rover_that_was_heard_one_way_was_last_heard_when_it_stopped` and `only_a_node_that_somebody_hears_calls_others_deaf`.
+**Test.** `a_rover_that_has_died_behind_a_break_is_not_called_up_when_that_ends`, `a_rover_that_was_heard_one_way_was_last_heard_when_it_stopped`, `only_a_node_that_somebody_hears_calls_others_deaf`,
+`no_debt_is_out_of_reach_of_a_node_that_is_up` and `a_link_that_its_witness_had_no_room_to_name_has_gone_too`.
