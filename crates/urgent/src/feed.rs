@@ -97,6 +97,8 @@ pub struct Feed {
     pub told: Tellings,
     pub focus: Focus,
     pub orphans: Orphans,
+    /// The superseded parts of a stream that are kept as [old copies](super::old_copies).
+    pub old_copies: RangeSet<u64>,
     /// For each link: what was sent on it until then had arrived or been lost when its node last spoke.
     pub covers: PerLink<Time>,
     /// For each link, when a part was last sent on it.
@@ -220,6 +222,7 @@ impl Feed {
             told: Tellings::default(),
             focus: Focus::default(),
             orphans: Orphans::default(),
+            old_copies: RangeSet::new(),
             covers: PerLink::filled(&schema.team, Time::ZERO),
             sent: PerLink::filled(&schema.team, Time::ZERO),
             relayed: BTreeMap::new(),
@@ -336,6 +339,11 @@ impl Feed {
         self.done.contains(&seq)
     }
 
+    /// Whether a part is here.
+    pub fn holds(&self, seq: u64) -> bool {
+        self.parts.get(self.position(seq)).is_some_and(|part| part.seq == seq)
+    }
+
     /// The index of the first part from `seq` on.
     pub fn position(&self, seq: u64) -> usize {
         match self.parts.back() {
@@ -394,6 +402,7 @@ impl Feed {
         // `all` records die early when they are sent again behind survivors. The old copies have holes between
         // them that look filled, so they are neither posted nor relayed.
         if !self.is_latest {
+            self.keep_old_copies(&dead);
             let held = self.position(dead.start)..self.position(dead.end);
             self.parts.range_mut(held).for_each(|part| part.superseded = true);
             self.waiting.extract_if(dead.clone(), |_, _| true).for_each(drop);
@@ -550,12 +559,12 @@ impl Feed {
         let last =
             self.parts.get(self.position(first).checked_sub(1)?).filter(|last| last.seq + 1 == first)?;
         let head = &self.parts[self.record_at(last.first())?.start];
-        (!head.superseded && head.record_seq > 0).then_some(RecordId {
-            kind: self.kind,
-            origin: self.origin,
-            boot: head.record_boot,
-            seq: head.record_seq,
-        })
+        (!head.superseded && head.record_seq > 0).then(|| self.id_of(head))
+    }
+
+    /// The whole record that starts with `head`.
+    pub fn id_of(&self, head: &Held) -> RecordId {
+        RecordId { kind: self.kind, origin: self.origin, boot: head.record_boot, seq: head.record_seq }
     }
 
     /// Takes the next whole `all` record that nothing precedes which may yet come, or that directly follows one which `is_posted`, and gives its first part.
@@ -651,13 +660,19 @@ impl Feed {
         self.relayed.retain(|_, relay| now < relay.last + RELAY_PATIENCE);
         self.parts.retain(|part| {
             now < part.expires + part.doubt
-                && (!part.superseded || now < part.arrived + DEADLINE || is_begun(&self.relayed, part))
+                && (!part.superseded
+                    || now < part.arrived + DEADLINE
+                    || is_begun(&self.relayed, part)
+                    || self.old_copies.contains(&part.seq))
         });
         self.bounds = self.find_bounds();
         let oldest = self.parts.front().map_or(u64::MAX, |part| part.seq);
         self.waiting = self.waiting.split_off(&oldest);
         self.logged_early = self.logged_early.split_off(&oldest);
         self.unshown.retain(|first| *first >= oldest);
+        if self.old_copies.first().is_some_and(|parts| parts.start < oldest) {
+            self.old_copies.remove(0..oldest);
+        }
         self.sweeper.retain(&mut self.newest, |_, (_, first)| *first >= oldest);
     }
 
@@ -668,6 +683,7 @@ impl Feed {
         let first = part.seq - part.index;
         // A young version of another key is left open, so that the listener goes on showing that it lacks that key.
         let is_open = |other: &&Held| match other.superseded {
+            true if part.superseded && self.is_old_copy(other) => !self.is_past_hope(now, other),
             true => {
                 self.is_latest && other.line != part.line && (other.is_young(now) || self.is_begun(other))
             }

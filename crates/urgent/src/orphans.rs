@@ -2,7 +2,8 @@
 //!
 //! Parts say which before them are dead, and not what has replaced those. A listener acknowledges them, and may never get the
 //! successor once the writer has left. So it tells its neighbours which parts it has taken for dead without having had them.
-//! A node that holds one says that it is alive, and its neighbours need it again.
+//! A node that holds one says that it is alive, and its neighbours need it again. A stream's [old copies](super::old_copies)
+//! spread in the same way.
 //!
 //! Invariant: only a later version of its own key, or its expiry, ends the relaying of a lasting value.
 
@@ -27,7 +28,7 @@ const MOST_MISSED: usize = 1024;
 #[derive(Default)]
 pub struct Orphans {
     /// The orphans as of the last round, and the parts around held ones that have been called dead since.
-    known: RangeSet<u64>,
+    pub(super) known: RangeSet<u64>,
     called_dead: RangeSet<u64>,
     known_turns: Rotation,
     /// What neighbours have lately called alive, and until when nobody may call that dead.
@@ -69,8 +70,11 @@ impl Rotation {
 impl Feed {
     /// Takes the word of a part's sender that others are dead.
     pub(super) fn take_dead(&mut self, now: Time, dead: Range<u64>) {
-        if !self.has_lasting_holes() || dead.is_empty() {
+        if !self.is_lasting || dead.is_empty() {
             return self.bury(dead);
+        } else if !self.is_latest {
+            let dead = Vec::from_iter(self.orphans.alive.gaps(&dead));
+            return dead.into_iter().for_each(|dead| self.bury(dead));
         }
         self.note_called_dead(dead.clone());
         if now >= self.orphans.alive_until {
@@ -90,18 +94,26 @@ impl Feed {
 
     /// Takes a neighbour's word about some parts: that it holds them as orphans, which they will be here too, or has missed them.
     pub(super) fn take_fate(&mut self, now: Time, parts: Range<u64>, is_alive: bool) {
-        if !self.has_lasting_holes() || self.is_own {
+        if !self.is_lasting || self.is_own {
             return;
         } else if !is_alive {
             return self.note_called_dead(parts);
         }
         self.orphans.alive.insert(parts.clone());
-        self.orphans.alive_until = now + PATIENCE * 2;
+        // A stream's later orphans would pass a hole that is closed too soon.
+        self.orphans.alive_until = now + PATIENCE * if self.is_latest { 2 } else { 6 };
         self.need_again(parts);
     }
 
+    /// Takes a stream's parts for dead again once nobody calls them alive, since their holes hold up the later ones.
+    pub(super) fn close_unfilled_holes(&mut self, now: Time) {
+        if now >= self.orphans.alive_until {
+            std::mem::take(&mut self.orphans.alive).into_iter().for_each(|parts| self.fill_holes(parts));
+        }
+    }
+
     fn note_called_dead(&mut self, parts: Range<u64>) {
-        if self.position(parts.start) < self.position(parts.end) {
+        if self.is_latest && self.position(parts.start) < self.position(parts.end) {
             self.orphans.called_dead.insert(parts);
         }
     }
@@ -156,8 +168,12 @@ impl Urgent {
     /// What a round of inquiries says of orphans.
     pub(super) fn orphan_items(&mut self, now: Time, links: &Links) -> Vec<PastItem> {
         let mut due = [Vec::new(), Vec::new()];
-        for (index, feed) in self.feeds.iter_mut().enumerate().filter(|(_, feed)| feed.has_lasting_holes()) {
-            let parts = [feed.due_missed(now, links), feed.due_orphans(now, links)];
+        for (index, feed) in self.feeds.iter_mut().enumerate().filter(|(_, feed)| feed.is_lasting) {
+            let parts = match feed.is_latest {
+                true => [feed.due_missed(now, links), feed.due_orphans(now, links)],
+                false if feed.has_writer_near(links) => continue,
+                false => [RangeSet::new(), feed.orphans.known.clone()],
+            };
             let turns = [&feed.orphans.missed_turns, &feed.orphans.known_turns];
             for (list, (parts, turns)) in due.iter_mut().zip(parts.into_iter().zip(turns)) {
                 list.extend((!parts.is_empty()).then_some((turns.taken_at, index, parts)));

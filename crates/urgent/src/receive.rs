@@ -88,7 +88,9 @@ impl Urgent {
             self.lateness.note(now, Sign::ExpiredHere, kind, origin);
         }
         let is_new = !feed.has(part.seq) && !is_doubtful;
-        if is_new {
+        if is_new && held.superseded && feed.keeps_old_copies() {
+            feed.insert_old_copy(held);
+        } else if is_new {
             feed.insert(held);
         } else {
             feed.tighten(&held);

@@ -241,6 +241,12 @@ impl Urgent {
                 pick(Pick { waits_since, ..far })
             });
         }
+        // Other holders cannot be told from nodes that take these for dead, so none is ranked.
+        for (part, held) in feed.owed_old_copies(now, node).take(WINDOW) {
+            if feed.is_denied(held, links.link_to(node)) {
+                pick(Pick::new(Purpose::Spare, index, part, now));
+            }
+        }
     }
 
     fn pick_far_from(

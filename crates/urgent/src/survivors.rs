@@ -4,7 +4,6 @@
 //! and a node that has had one knows it again. Those from before a power cut are [dated](super::dating) only when a teammate
 //! is met. A stream that has begun by then is sent anew behind them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_link::Session;
@@ -13,6 +12,7 @@ use rille_types::{BootId, DEADLINE, NodeId, Time, TypeId};
 
 use super::Urgent;
 use super::feed::Feed;
+use super::old_copies::has_copy;
 
 /// A survivor is sent again if a better date lengthens its life by this share. Its birth note is no more exact.
 pub(super) const MARGIN_DIVISOR: u32 = 64;
@@ -36,6 +36,7 @@ impl Feed {
         let mut copies = self.parts.range(..end).filter(|copy| !copy.superseded);
         let mut records = past.parts.iter().filter(|part| part.record_seq > 0 && part.is_live(now + margin));
         end > 0
+            && past.old_records(now + margin).next().is_none()
             && records.all(|part| {
                 copies.any(|copy| {
                     (copy.record_boot, copy.record_seq) == (part.record_boot, part.record_seq)
@@ -68,25 +69,15 @@ impl Urgent {
     /// Drops the survivors of a boot that has ended, where an earlier feed has them behind no hole. It has not sent them all, so
     /// each such restart would leave one more partial copy in memory. The last stays, to show what the boot's own records follow.
     pub(super) fn drop_partial_resend(&mut self, index: usize) {
-        let feed @ &Feed { kind, origin, boot, .. } = &self.feeds[index];
+        let feed @ &Feed { kind, boot, .. } = &self.feeds[index];
         if feed.is_latest || !feed.is_lasting || feed.frontier() > feed.survivors_end {
             return;
         }
-        let others = self
-            .feeds
-            .iter()
-            .filter(|it| (it.kind, it.origin) == (kind, origin) && it.boot != boot && !it.has_survived);
-        let parts = others.flat_map(|other| other.parts.range(..other.position(other.frontier())));
-        let copies: BTreeMap<_, _> = (parts.filter(|part| part.record_seq > 0 && !part.superseded))
-            .map(|part| ((part.record_boot, part.record_seq), part.expires))
-            .collect();
+        let copies = self.copies_in_order(feed, |other| other.boot != boot);
         let (margin, first_own) =
             (self.date_margin(kind), Some(feed.survivors_end).filter(|end| feed.has(*end)));
         self.feeds[index].forget_records(|head| {
-            Some(head.seq + head.count) != first_own
-                && copies
-                    .get(&(head.record_boot, head.record_seq))
-                    .is_some_and(|expires| head.expires <= *expires + margin)
+            Some(head.seq + head.count) != first_own && has_copy(&copies, head, margin)
         });
     }
 

@@ -50,14 +50,19 @@ pub(super) struct Placement {
 pub(super) struct OpenParts {
     /// The first and the last that may live, and the latest birth of any.
     seen: Option<(u64, u64, i64)>,
+    /// The same with the [old copies](crate::old_copies), which only those do not call dead.
+    seen_with_old: Option<(u64, u64, i64)>,
 }
 
 impl OpenParts {
     pub fn pass(&mut self, now: Time, feed: &Feed, part: &Held) {
-        if !part.superseded && !feed.is_past_hope(now, part) {
-            let born = part.born + part.doubt.as_micros() as i64;
-            let (first, _, youngest) = self.seen.unwrap_or((part.seq, part.seq, born));
-            self.seen = Some((first, part.seq, youngest.max(born)));
+        let born = part.born + part.doubt.as_micros() as i64;
+        let lists = [(&mut self.seen, false), (&mut self.seen_with_old, feed.is_old_copy(part))];
+        for (seen, is_kept) in lists {
+            if (!part.superseded || is_kept) && !feed.is_past_hope(now, part) {
+                let (first, _, youngest) = seen.unwrap_or((part.seq, part.seq, born));
+                *seen = Some((first, part.seq, youngest.max(born)));
+            }
         }
     }
 }
@@ -68,8 +73,10 @@ impl Placement {
         let head @ &Held { seq: first, born, .. } = &feed.parts[index];
         let (parts, doubt) = (feed.record_at(first)?, head.doubt.as_micros() as u64);
         // What lies in a hole is unknown. So is what precedes the old copy of a record that has been sent anew.
-        let known_from = if head.superseded { first } else { feed.known_from(first) };
-        let (oldest, newest, youngest) = open.seen.map_or((first, 0, born), |(a, b, born)| (a, b + 1, born));
+        let is_old_copy = feed.is_old_copy(head);
+        let known_from = if head.superseded && !is_old_copy { first } else { feed.known_from(first) };
+        let seen = if is_old_copy { open.seen_with_old } else { open.seen };
+        let (oldest, newest, youngest) = seen.map_or((first, 0, born), |(a, b, born)| (a, b + 1, born));
         let (oldest, follows_hole) = (if known_from > 0 { 0 } else { oldest }, known_from >= newest.max(1));
         let youngest = if follows_hole { youngest.max(born + doubt as i64) } else { youngest };
         let mut checksum = crc32fast::Hasher::new();
@@ -190,6 +197,10 @@ impl Urgent {
         let margin = self.date_margin(kind);
         let (record, feed) = (self.for_deltas(kind, &plain).filter(|_| count == 1), &mut self.feeds[index]);
         let mut is_new = false;
+        // It had no hole before it, and has been called dead since.
+        let may_be_old_copy = feed.keeps_old_copies()
+            && expires > now
+            && (placement.open < first || feed.old_copies.contains(&first.saturating_sub(1)));
         for (index, slice) in (0..).zip(bytes.chunks(size)) {
             let held = Held {
                 seq: first + index,
@@ -215,6 +226,9 @@ impl Urgent {
             // As in a frame, one that only seems to have expired would keep a better copy out.
             if !feed.has(held.seq) && (expires > now || feed.is_past_hope(now, &held)) {
                 feed.insert(held);
+                is_new = true;
+            } else if may_be_old_copy && !feed.holds(held.seq) {
+                feed.insert_old_copy(held);
                 is_new = true;
             }
         }

@@ -1,6 +1,6 @@
 //! Living records outlast a power cut of their node, if a teammate's clock can date them.
 
-use rille_core::{Start, Token};
+use rille_core::{Notice, Start, Token};
 
 use super::*;
 use crate::team::{BUDGET, records};
@@ -309,27 +309,104 @@ fn boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has() {
     }
 }
 
-/// An open bug.
+/// Why the writer's later records do not wait for those that it cannot date.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Earlier {
+    /// Its wall clock has jumped, so it takes them for expired.
+    SeemExpired,
+    /// The holder has logged them, and cannot date them either.
+    AreLogged,
+    /// They do wait, and are not confirmed, until each teammate has answered.
+    AreAwaited,
+}
+
+/// What happens besides, once the writer has left.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Aftermath {
+    Nothing,
+    Losses,
+    /// The far node hears only the witness, which has heard the records called dead.
+    Line,
+    HolderRestarts,
+    HolderLosesPower,
+    /// Only the witness is left to pass them on, after a restart.
+    HolderIsReplaced,
+    /// It comes back after a restart, and leaves as early again.
+    WriterDiesAgain,
+}
+
 #[test]
-#[should_panic = "teammates relay no copy that has been called dead"]
 fn a_replicated_record_is_relayed_though_its_writer_dies_while_it_sends_the_stream_again() {
+    use Aftermath::*;
+    let aftermaths =
+        [Nothing, Losses, Line, HolderRestarts, HolderLosesPower, HolderIsReplaced, WriterDiesAgain];
+    let cases = (aftermaths.map(|then| (Earlier::SeemExpired, then)).into_iter()).chain([
+        (Earlier::AreLogged, Nothing),
+        (Earlier::AreLogged, Line),
+        (Earlier::AreAwaited, Nothing),
+    ]);
     let mut lost = Vec::new();
-    for steps in [0, 10, 40, 100] {
-        let (mut team, kind) = team(4, true, Policy::All, 600);
-        team.group(&[]);
-        (0..40).for_each(|number| drop(team.write(0, kind, "", &crate::deltas::noise(200 + number))));
-        [0, 1, 3].into_iter().for_each(|node| team.restart(node));
-        team.group(&[0, 1]);
-        team.run(3);
-        let receipt = team.write(0, kind, "", b"replicated");
-        team.nodes[0].wait_replicated(team.now, receipt).unwrap();
-        team.run(3);
-        team.group(&[0, 1, 2]);
-        (0..steps * 2).for_each(|_| team.step());
-        team.group(&[1, 2, 3]);
-        team.run(60);
-        lost.extend((!team.history(3, kind).contains(&Some(b"replicated".into()))).then_some(steps));
+    for (broadcast, (earlier, aftermath)) in cases.flat_map(|case| [(true, case), (false, case)]) {
+        for steps in [0, 12, 20, 80, 200] {
+            let (mut team, kind) = team(4, broadcast, Policy::All, 600);
+            team.group(if earlier == Earlier::AreLogged { &[0, 1] } else { &[] });
+            let mut written = Vec::from_iter((0..40).map(|number| noise(number, 200)));
+            written.iter().for_each(|payload| drop(team.write(0, kind, "", payload)));
+            team.run(2);
+            team.wall_ms += if earlier == Earlier::SeemExpired { 700_000 } else { 0 };
+            [0, 1, 3].into_iter().for_each(|node| team.restart(node));
+            let (subscription, _) = team.subscribe(3, kind, Start::Token(Token::default()));
+            team.group(&[0, 1]);
+            team.run(3);
+            let replicated = [b"first".to_vec(), noise(40, 2000), b"last".to_vec()];
+            for payload in &replicated {
+                let receipt = team.write(0, kind, "", payload);
+                team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+            }
+            team.run(3);
+            let confirmed = team.answers(0).into_iter().filter(|it| matches!(it, Notice::Replicated(_)));
+            assert_eq!(confirmed.count(), if earlier == Earlier::AreAwaited { 0 } else { 3 }, "{earlier:?}");
+            team.group(&[0, 1, 2]);
+            (0..steps).for_each(|_| team.step());
+            team.group(&[1, 2]);
+            match aftermath {
+                Nothing | Losses => {}
+                Line => team.cut = vec![(1, 3), (3, 1)],
+                HolderRestarts | HolderLosesPower => {
+                    team.run(2);
+                    if aftermath == HolderRestarts { team.restart_process(1) } else { team.restart(1) }
+                }
+                HolderIsReplaced => {
+                    team.run(15);
+                    team.restart_process(2);
+                }
+                WriterDiesAgain => {
+                    team.restart_process(0);
+                    team.group(&[0, 1, 2]);
+                    (0..steps).for_each(|_| team.step());
+                }
+            }
+            team.group(if aftermath == HolderIsReplaced { &[2, 3] } else { &[1, 2, 3] });
+            team.run_lossy(25_000, if aftermath == Losses { 30 } else { 0 }, steps);
+            let given = team.drain(3, subscription).into_iter().filter_map(|event| event.record);
+            if !Vec::from_iter(given.map(|record| record.payload.to_vec())).ends_with(&replicated) {
+                lost.push((broadcast, earlier, aftermath, steps));
+                continue;
+            }
+            // The writer returns, and the stream goes on.
+            team.cut.clear();
+            team.group(&[0, 1, 2, 3]);
+            team.write(0, kind, "", b"next");
+            team.run(12);
+            written.extend(replicated.into_iter().chain([b"next".to_vec()]));
+            let written = Vec::from_iter(written.into_iter().map(Some));
+            for node in 1..4 {
+                assert!(
+                    team.history(node, kind) == written,
+                    "{broadcast} {earlier:?} {aftermath:?} {steps} {node}"
+                );
+            }
+        }
     }
-    assert!(!lost.contains(&0) && !lost.contains(&100), "it is lost before or after that too");
-    assert!(lost.is_empty(), "teammates relay no copy that has been called dead: {lost:?}");
+    assert!(lost.is_empty(), "{lost:?}");
 }
