@@ -1076,3 +1076,8 @@ The good plan then rightly stays `sending`, and the script waited for every file
 These were written with their changes, and eased before any was released. `a_slow_radio_that_becomes_fast_is_used_behind_jitter` keeps its first limit in a second test, which is expected to fail.
 The new test of a yard with hidden nodes went from 5 to 3.7 Mbit/s when two steps were taken out; the old code has 3.2. The tests of shapers allow 8 late records of 2,700, which is a known issue. That of the returning rover allows a dip to 650 kbit/s, and that of a pause 170 kbit/s for 151.
 `power-cut-after-new-checkpoint-loses-records-without-journal` gained a limit on `e2fsck`'s refusals, first none and then one cut in twenty. A second model holds that two in a run would do.
+
+## An observer that skips later
+
+The set-up of `a_promoted_observer_confirms_a_record_only_with_all_that_a_member_lacks_before_it` gave an observer 30 s to skip what its neighbour had pruned. It now [recalls that](bugs/room/copies-64.md) while it knows a way to the writer, which outlasts the link by about as long.
+So it gets 70 s. The set-up still asserts that it has skipped, and the rest is the same.

@@ -1,11 +1,16 @@
-# An observer gets a gap for records that their writer still has (open)
+# An observer gets a gap for records that their writer still has
 
 **Found by** a model tester, in the swarm.
 
 **How it showed.** In a simulated line, a member was cut off while the writer sent images. The near observer filled its 4 MiB and pruned. The observer behind it, which was in no `to`, was told of a needless gap.
 
-**Cause,** from reading. A full observer prunes what a keeper in reach has (`passed_by_observer` in `crates/store/src/room/passing.rs`), and the observer behind it skips that. Only an observer that `to` names recalls (`skip_pruned`). In `copies-64` the far one had been full for 27 s, and skipped four stretches once it had room.
+**Cause.** A full observer prunes what a keeper in reach has (`passed_by_observer`), and the observer behind it skipped that. Only an observer that `to` names recalled.
 
-**Not built.** If the near observer waited for it, one with an unread cursor would stop the other for as long as the member is away. If it recalled, those between would have to keep and fetch for an observer, which today holds up no pruning.
+**Fix.** Any observer recalls while a voter or member lacks the bytes and none has pruned them (`is_kept_beyond_guests`). It waits for the signatures of those in reach, and for a node that has said that it holds the bytes.
+While it has no room itself it ends its recall and skips nothing. Otherwise one with an unread cursor would stop the observers on its way.
 
-**Test.** `copies-64.toml` and `copies-61.toml` in `crates/sim/tests/open`.
+**Cost.** While a far observer recalls, a full one on its way prunes nothing, and so gets new records no faster than the far one.
+
+**What is left.** If no holder is in reach, the observer skips. A new observer cannot tell a member that lacks the bytes from one whose acknowledgement it has yet to hear, so it could wait for a dead writer without need.
+
+**Tests.** `an_observer_behind_a_full_one_gets_what_their_writer_keeps_for_an_absent_member`, `an_observer_that_its_cursor_has_filled_stops_no_other_and_later_has_no_gap`, and the scenarios `copies-61` and `copies-64`.

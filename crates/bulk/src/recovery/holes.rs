@@ -110,8 +110,7 @@ impl Bulk {
             |node: NodeId| view.nodes[node.index()].pruned <= prefix && !cx.store.refuses(no, prefix, node);
         match self.holes.stands(cx.now, no) {
             true => {
-                let is_refused = cx.store.limit(no).is_some_and(|limit| limit <= prefix);
-                is_refused && !cx.suppliers(no).is_empty()
+                is_refused(cx, no) && !cx.suppliers(no).is_empty()
                     || (view.spread.at(prefix).done & cx.suppliers(no) & cx.store.owed_to(no))
                         .iter()
                         .any(sends)
@@ -138,12 +137,31 @@ impl Bulk {
             }
         };
         let pruned = run.prefix()..nodes.iter().map(|node| node.pruned).max().unwrap_or(0);
+        let is_kept = self.is_kept_beyond_guests(cx, no);
         let gone = match () {
             () if pruned.is_empty() || run.ancestry == Ancestry::Unknown => None,
             () if is_owed => self.recall(cx, no, pruned),
+            // The nodes on the way would keep the bytes for it, and could take no others.
+            () if is_kept && is_refused(cx, no) => {
+                self.end_recall(cx, no);
+                None
+            }
+            () if is_kept => self.recall(cx, no, pruned),
             () => self.pruned_by_suppliers(cx, no),
         };
         gone.map(|gone| self.give_up(cx, no, gone, "the teammates have pruned these bytes")).is_some()
+    }
+
+    /// Whether only guests have pruned the next bytes that an observer reads, and a voter or member still lacks them. The others then keep them.
+    fn is_kept_beyond_guests(&self, cx: &Context, no: RunNo) -> bool {
+        let (store, prefix) = (&*cx.store, cx.store[no].prefix());
+        let has_pruned = |node: NodeId| self.views[no as usize].nodes[node.index()].pruned > prefix;
+        store.role() == Role::Observer
+            && store.has_records(no)
+            && !store.is_carried(no)
+            && !store.is_for_askers(no)
+            && store.acked_by_all(no) <= prefix
+            && !store.keepers(no).iter().any(has_pruned)
     }
 
     /// The next bytes of a run that all have pruned who would send them. A holder on a faint link leaves that to the well heard.
@@ -215,6 +233,11 @@ impl Bulk {
         holders.iter().all(|node| cx.store.refuses(no, offset, node))
             && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
+}
+
+/// Whether this node has no room for the next bytes of a run.
+fn is_refused(cx: &Context, no: RunNo) -> bool {
+    cx.store.limit(no).is_some_and(|limit| limit <= cx.store[no].prefix())
 }
 
 /// Whether a teammate in range has other terms for the type of an `all` run, as while a team file is being handed out.
