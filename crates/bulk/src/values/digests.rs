@@ -44,6 +44,8 @@ struct Told {
     has_backlog: bool,
     /// How many bytes of the type were settled here. A void adds to that, and leaves the digest as it is.
     settled: u64,
+    /// The sum of its early values, and the full neighbours that are told it until they have room, since they take none.
+    early: (u32, NodeSet),
     /// The nodes whose present boot has told the same digest, and those that wait for this node's.
     agreed: NodeSet,
     askers: NodeSet,
@@ -169,9 +171,17 @@ impl Bulk {
             if (told.has_backlog, told.settled) != news {
                 ((told.has_backlog, told.settled), told.gap) = (news, Duration::ZERO);
             }
+            let sum = cx.store.early.digest(kind);
+            let full =
+                listeners.iter().filter(|node| sum != 0 && cx.links.peer(*node).full.is_some()).collect();
+            let early = if full == NodeSet::EMPTY { Default::default() } else { (sum, full) };
+            if told.early != early {
+                told.agreed -= std::mem::replace(&mut told.early, early).1;
+                told.gap = Duration::ZERO;
+            }
             let has_waited = |gap: Duration| told.at.is_none_or(|at| at + gap.max(LEAST_GAP) <= cx.now);
-            let differing =
-                if told.digest == TypeDigest::default() { NodeSet::EMPTY } else { listeners - told.agreed };
+            let differing = full
+                | if told.digest == TypeDigest::default() { NodeSet::EMPTY } else { listeners - told.agreed };
             let awaited = told.awaited.keys().copied().collect::<NodeSet>() & listeners;
             if !differing.is_empty() && has_waited(told.gap) || !awaited.is_empty() && has_waited(LEAST_GAP) {
                 due.push((told.at, kind, differing | awaited, true));

@@ -2,13 +2,16 @@
 //!
 //! It notes how far its neighbours have come, and when it has that much it notes that anew. It is *late* once it has
 //! taken too long, and until it next gets there in time, or has neighbours of which none is ahead. Being alone changes nothing.
+//!
+//! A neighbour's early values lie beyond how far it has come. A full node takes none, so it is late while a neighbour's are not its own.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_types::{Time, TypeId};
+use rille_types::{NodeId, Time, TypeId};
 
-use super::comparable;
+use super::{comparable, is_full};
 use crate::{Bulk, Context};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -18,7 +21,16 @@ pub struct TypeLag {
     /// The runs of which a neighbour had more than this node, and how much.
     ends: Vec<(RunNo, u64)>,
     noted_at: Time,
-    pub(super) is_late: bool,
+    is_late: bool,
+    /// The sum of its early values that each node has last told, and since when a full disk has kept a neighbour's out.
+    pub(super) early: BTreeMap<NodeId, u32>,
+    kept_out_since: Option<Time>,
+}
+
+impl TypeLag {
+    pub(super) fn is_late(&self, now: Time) -> bool {
+        self.is_late || self.kept_out_since.is_some_and(|since| since + PATIENCE <= now)
+    }
 }
 
 impl Bulk {
@@ -33,9 +45,15 @@ impl Bulk {
         let is_overdue = !lag.ends.is_empty() && lag.noted_at + PATIENCE <= cx.now;
         lag.ends.retain(|(no, end)| cx.store[*no].durable() < *end);
         if lag.ends.is_empty() || ends.is_empty() && !neighbours.is_empty() {
-            *lag = TypeLag { is_late: is_overdue && !ends.is_empty(), ends, noted_at: cx.now };
+            (lag.is_late, lag.ends, lag.noted_at) = (is_overdue && !ends.is_empty(), ends, cx.now);
         } else {
             lag.is_late |= is_overdue;
+        }
+        let differs =
+            |node| lag.early.get(&node).is_some_and(|sum| ![0, cx.store.early.digest(kind)].contains(sum));
+        if !neighbours.is_empty() {
+            let is_kept_out = is_full(cx.store, kind) && neighbours.iter().any(differs);
+            lag.kept_out_since = is_kept_out.then(|| lag.kept_out_since.unwrap_or(cx.now));
         }
     }
 }

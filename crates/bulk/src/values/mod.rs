@@ -45,6 +45,7 @@ impl Bulk {
         match *item {
             ValueItem::Digest { kind, digest, early, asks, has_backlog } if let Some(kind) = ours(kind) => {
                 self.level.note_digest(cx, from, kind, digest, early);
+                self.lags.entry(kind).or_default().early.insert(from, early);
                 self.take_digest(cx, from, kind, digest, asks, has_backlog);
             }
             ValueItem::AskBucket { node, kind, scope, bucket, prefixes }
@@ -115,7 +116,7 @@ impl Bulk {
     pub fn is_in_step(&self, now: Time, store: &Store, kind: TypeId) -> bool {
         let neighbours = self.neighbours & self.takers[kind.index()];
         self.level.is_level(kind)
-            && !self.lags.get(&kind).is_some_and(|lag| lag.is_late)
+            && !self.lags.get(&kind).is_some_and(|lag| lag.is_late(now))
             && !self.matching.is_lacking(now, kind, neighbours, store.teammates())
             && !self.digests.is_overdue(now, kind, neighbours & store.teammates())
             && store.unentered(kind).next().is_none()

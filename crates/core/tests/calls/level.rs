@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use rille_core::{Keys, Notice, Read, Receipt, Start, Values};
+use rille_core::{Keys, Notice, Read, Receipt, Start, Values, Want};
 use rille_log::SimDisk;
 use rille_types::{NodeId, Time};
 
@@ -623,6 +623,45 @@ fn a_full_node_is_not_in_step_without_a_deletion() {
         team.nodes[0].delete(team.now, team.wall_ms, LATEST, "key", 0).unwrap();
         assert_owns_up(&mut team, &value);
     }
+}
+
+#[test]
+fn a_full_node_is_not_in_step_without_a_neighbours_early_value() {
+    let mut team = Script::new(3, None);
+    team.team.radio.rate_bps = 1_000_000;
+    team.team.types[ALL.index()].to = Some([NodeId(0), NodeId(2)].into_iter().collect());
+    team.team.types[ALL.index()].priority = 1;
+    for node in 0..3 {
+        team.team.disk_budget = BUDGET.filter(|_| node == 1);
+        team.restart(node);
+    }
+    team.write(0, LATEST, "key", b"old");
+    team.run(5);
+    // The neighbour will not have come further than the full node.
+    team.group(&[0, 1]);
+    team.write(0, LATEST, "lead", &[7; 300_000]);
+    team.run(15);
+    for size in [100_000, 5_000] {
+        let is_taken = |key| team.write_all(1, NONE, &[(&format!("{size}/{key}"), &vec![7; size])]).is_ok();
+        (0..1000).map(is_taken).take_while(|is_taken| *is_taken).for_each(drop);
+    }
+    team.group(&[0, 2]);
+    team.write_all(0, ALL, &[("", &[7; 50_000][..]); 60]).unwrap();
+    team.run(3);
+    team.write(0, LATEST, "other", &[7; 20_000]);
+    team.write(0, LATEST, "key", b"new");
+    let want = Want { kind: LATEST, keys: vec!["key".into()], prefixes: Vec::new(), floors: Vec::new() };
+    team.nodes[2].want(team.now, want).unwrap();
+    while team.nodes[2].early_values() == 0 {
+        team.step();
+    }
+    team.group(&[1, 2]);
+    team.run(3);
+    assert_owns_up(&mut team, b"old");
+    assert_eq!(team.get(2, LATEST, "key"), Some(b"new".into()));
+    team.team.disk_budget = None;
+    team.restart(1);
+    assert_eq!(first_in_step(&mut team, 1, |_| {}), Some(b"new".into()));
 }
 
 #[test]

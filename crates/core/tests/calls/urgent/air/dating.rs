@@ -347,7 +347,7 @@ fn a_replicated_record_is_relayed_though_its_writer_dies_while_it_sends_the_stre
     ]);
     let mut lost = Vec::new();
     for (broadcast, (earlier, aftermath)) in cases.flat_map(|case| [(true, case), (false, case)]) {
-        for steps in [0, 12, 20, 80, 200] {
+        for steps in [0, 50, 80, 130, 300] {
             let (mut team, kind) = team(4, broadcast, Policy::All, 600);
             team.group(if earlier == Earlier::AreLogged { &[0, 1] } else { &[] });
             let mut written = Vec::from_iter((0..40).map(|number| noise(number, 200)));
