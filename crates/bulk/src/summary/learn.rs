@@ -100,7 +100,7 @@ impl Bulk {
             ValueItem::Answer { node, answer } if node == cx.store.me => {
                 cx.store.values.lags.hear_answer(
                     cx.now,
-                    from,
+                    (from, cx.links.session(from).boot),
                     answer.clock.min(rille_wire::MAX_VERSION).into(),
                 );
                 cx.store.take_answer(from, answer)

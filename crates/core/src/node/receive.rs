@@ -158,7 +158,7 @@ impl Node {
                 }
                 Item::Echo(echo) => self.links[radio].overhear_echo(now, from, echo.node),
                 &Item::Sighting(sighting) => self.radios[radio].sightings.hear(sighting),
-                &Item::WallClock(clock) => self.store.values.lags.hear(arrived, from, clock),
+                &Item::WallClock(clock) => self.store.values.lags.hear(arrived, (from, envelope.boot), clock),
                 Item::Feedback(_)
                 | Item::Parity(_)
                 | Item::Schedule(_)

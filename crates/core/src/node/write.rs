@@ -278,7 +278,7 @@ impl Node {
             )));
         }
         let key = tombstone_key(key);
-        let payload = prefix_of(&key).map(|_| self.store.heard_of(kind)).unwrap_or_default();
+        let payload = prefix_of(&key).map(|_| self.store.heard_of(kind, wall_ms)).unwrap_or_default();
         self.wait_or_admit(now, wall_ms, Batch::new(&self.schema.team, vec![Write { key, payload, ..write }]))
     }
 

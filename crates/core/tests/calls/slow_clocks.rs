@@ -1,5 +1,7 @@
 //! A deleted prefix leaves the later writes of a node whose clock is slow as conflicts, and still removes the earlier ones.
 
+use std::time::Duration;
+
 use rille_core::{Conflict, Keys, Notice, Refusal};
 use rille_log::SimDisk;
 
@@ -297,7 +299,6 @@ fn a_clock_that_steps_back_during_a_short_outage_is_slow_from_then_on() {
 }
 
 #[test]
-#[should_panic = "the two clocks agree"]
 fn later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind() {
     let mut team = apart(None);
     team.wall_ms += LAGS_MS[0];
@@ -307,7 +308,82 @@ fn later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind() {
     wake(&mut team, LANDER, LAGS_MS[0]);
     team.group(&[LANDER, ROVER]);
     team.run(30);
+    assert_eq!(conflicts(&mut team, ROVER), LATER[..1]);
+}
+
+/// The rover wakes from a sleep in which its clock has stood still, and writes just after the lander's deletion. The lander then sleeps as long, and alike.
+fn both_sleep_around_deletion() -> Script {
+    let mut team = apart(None);
+    team.wall_ms += LAGS_MS[0];
+    wake(&mut team, ROVER, LAGS_MS[0]);
+    delete_prefix(&mut team, LANDER, "a/");
+    team.write(ROVER, LATEST, "a/new", b"later");
+    team.wall_ms += LAGS_MS[0];
+    team.now += Duration::from_millis(LAGS_MS[0]);
+    wake(&mut team, LANDER, LAGS_MS[0]);
+    team
+}
+
+#[test]
+fn later_writes_are_kept_though_both_clocks_have_stood_still_if_either_has_met_a_right_one() {
+    for witnessed in [ROVER, LANDER] {
+        let mut team = both_sleep_around_deletion();
+        wake(&mut team, OTHER, 0);
+        for pair in [[witnessed, OTHER], [LANDER, ROVER]] {
+            team.group(&pair);
+            team.run(15);
+        }
+        assert!(conflicts(&mut team, ROVER).contains(&LATER[0].into()), "{witnessed}");
+    }
+}
+
+#[test]
+#[should_panic = "the two clocks agree"]
+fn later_writes_are_kept_though_both_clocks_have_stood_still() {
+    let mut team = both_sleep_around_deletion();
+    team.group(&[LANDER, ROVER]);
+    team.run(30);
     assert_eq!(conflicts(&mut team, ROVER), LATER[..1], "the two clocks agree");
+}
+
+#[test]
+fn a_slow_carrier_tells_its_lag_after_a_restart() {
+    for loses_power in [false, true] {
+        let mut team = apart(None);
+        team.wall_ms += LAGS_MS[0];
+        [ROVER, OTHER].into_iter().for_each(|node| wake(&mut team, node, LAGS_MS[0]));
+        delete_prefix(&mut team, LANDER, "a/");
+        team.write(ROVER, LATEST, "a/new", b"later");
+        team.group(&[LANDER, OTHER]);
+        team.run(15);
+        team.group(&[]);
+        // No clock is behind the deletion any more.
+        team.wall_ms += LAGS_MS[0];
+        team.now += Duration::from_millis(LAGS_MS[0]);
+        if loses_power {
+            team.restart(OTHER)
+        } else {
+            team.restart_process(OTHER)
+        }
+        team.group(&[OTHER, ROVER]);
+        team.run(15);
+        assert_eq!(conflicts(&mut team, OTHER), LATER[..1], "{loses_power}");
+    }
+}
+
+#[test]
+fn a_writer_that_has_lost_its_disk_rescues_what_a_teammate_brings_back() {
+    let mut team = write_around_deletion(LAGS_MS[0]);
+    team.group(&[ROVER, OTHER]);
+    team.run(10);
+    team.replace_disk(ROVER, SimDisk::new(9));
+    team.run(20);
+    team.in_range.fill(true);
+    team.run(40);
+    for node in 0..3 {
+        let values = conflicts(&mut team, node);
+        assert!(LATER.iter().all(|it| values.contains(&it.to_string())), "{node}: {values:?}");
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //!
 //! A *stretch* is the part of a boot between two forward steps
 //! of the clock. One in which a teammate was not met is taken to have lagged as the next in which it was, or as it did behind others.
+//! So is a boot that has no stretch. A teammate's clock may have fallen behind at a start, so it speaks only for the boot that told it.
 //!
 //! Invariant: a lag errs on the high side, and never changes a write's version by itself.
 
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::table;
 
 /// Clocks that differ by no more than this agree, and a clock that gains no more has not been set.
-const TOLERANCE_MS: u64 = 1000;
+pub(super) const TOLERANCE_MS: u64 = 1000;
 /// A reading is about this much too low by the time that it arrives. A lag that rises by less is not saved again.
 const DELAY_MS: u64 = 250;
 /// A power cut puts a node's versions less than this ahead of its wall clock.
@@ -51,9 +52,13 @@ pub struct Lags {
     /// The same for the clocks that teammates have told in this boot, and for the fastest that any of them has met.
     told: BTreeMap<NodeId, i64>,
     fastest: Option<i64>,
+    /// The boots that have told the former.
+    tellers: BTreeMap<NodeId, BootId>,
     /// The same for the highest versions in the answers to this boot's hold, until the next commit. No wall clock is ahead of those.
-    answered: BTreeMap<NodeId, i64>,
+    answered: BTreeMap<NodeId, (BootId, i64)>,
     has_any: bool,
+    /// The most by which a teammate's clock was ahead when it was last met, less the steps since.
+    lag_ms: u64,
     /// Whether a teammate has ever told its clock.
     was_told: bool,
 }
@@ -79,8 +84,7 @@ impl Lags {
     /// This node's wall clock, from its first commit on. The lag is that behind a clock which it has itself met: hearsay is not
     /// passed on, or it would outlive that clock.
     pub(super) fn clock(&self, now: Time) -> Option<WallClock> {
-        let lag_ms = self.stretches.back()?.1.lags_ms.values().copied().max().unwrap_or(0);
-        Some(WallClock { wall_ms: (now.0 / 1000).saturating_add_signed(self.zero_ms?), lag_ms })
+        Some(WallClock { wall_ms: (now.0 / 1000).saturating_add_signed(self.zero_ms?), lag_ms: self.lag_ms })
     }
 
     /// Whether teammates tell their clocks.
@@ -89,20 +93,26 @@ impl Lags {
     }
 
     /// Notes what a teammate's wall clock read when a frame left.
-    pub fn hear(&mut self, arrived: Time, node: NodeId, WallClock { wall_ms, lag_ms }: WallClock) {
+    pub fn hear(
+        &mut self,
+        arrived: Time,
+        teller: (NodeId, BootId),
+        WallClock { wall_ms, lag_ms }: WallClock,
+    ) {
         let zero = zero_of(arrived, wall_ms);
-        self.note_told(node, zero);
+        self.note_told(teller, zero);
         self.fastest = self.fastest.max(Some(zero.saturating_add_unsigned(lag_ms)));
         self.was_told = true;
     }
 
-    fn note_told(&mut self, node: NodeId, zero: i64) {
+    fn note_told(&mut self, (node, boot): (NodeId, BootId), zero: i64) {
+        self.tellers.insert(node, boot);
         self.told.entry(node).and_modify(|told| *told = zero.max(*told)).or_insert(zero);
     }
 
     /// Notes the highest version of a teammate's clocks.
-    pub fn hear_answer(&mut self, now: Time, node: NodeId, version: Version) {
-        self.answered.insert(node, zero_of(now, version.wall_ms()));
+    pub fn hear_answer(&mut self, now: Time, (node, boot): (NodeId, BootId), version: Version) {
+        self.answered.insert(node, (boot, zero_of(now, version.wall_ms())));
     }
 
     /// Compares the clocks, for a commit of `boot` that begins `now`.
@@ -114,9 +124,9 @@ impl Lags {
         wall_ms: u64,
     ) {
         let zero = zero_of(now, wall_ms);
-        for (node, answered) in std::mem::take(&mut self.answered) {
+        for (node, (teller, answered)) in std::mem::take(&mut self.answered) {
             match beyond_tolerance(answered - zero) {
-                0 => self.note_told(node, answered),
+                0 => self.note_told((node, teller), answered),
                 1..=MOST_LEAD_MS => continue,
                 _ => {}
             }
@@ -177,6 +187,13 @@ impl Lags {
         let mut pairs = stretches.clone().zip(stretches.clone().skip(1));
         self.has_any = stretches.clone().any(|it| it.step_ms > 0 || it.most_ms > 0)
             || pairs.any(|(earlier, later)| earlier.from_ms > later.from_ms + TOLERANCE_MS);
+        // A start may have set the clock too, which makes these too high.
+        let mut lags = BTreeMap::<NodeId, u64>::new();
+        for stretch in stretches {
+            lags.values_mut().for_each(|lag| *lag = lag.saturating_sub(stretch.step_ms));
+            lags.extend(&stretch.lags_ms);
+        }
+        self.lag_ms = lags.into_values().max().filter(|lag| *lag > TOLERANCE_MS).unwrap_or(0);
     }
 
     /// Whether the clock has been seen to be slow at all.
@@ -184,27 +201,33 @@ impl Lags {
         self.has_any
     }
 
-    /// The latest that the clock of `node` can have read when `boot` made a write with the time `wall_ms`, if that is later.
-    /// Until that node is met, the fastest of the others stands in.
+    /// The latest that a deleter's clock can have read when `boot` made a write with the time `wall_ms`, if that is later.
+    /// The fastest of the other clocks stands in, until the boot that made the deletion is met.
     pub(super) fn corrected(
         &self,
         (boot, incarnation): (BootId, u64),
         wall_ms: u64,
-        node: NodeId,
+        deleter: Deleter,
     ) -> Option<u64> {
         let stretches = || self.stretches.iter().map(|(_, it)| it).filter(|it| it.incarnation == incarnation);
         // A write has its time a moment before the commit that notices a step.
         let has_followed = |it: &&ClockStretch| it.boot == boot && it.from_ms <= wall_ms + TOLERANCE_MS;
-        let first = stretches().position(|it| it.boot == boot)?;
+        let first = stretches().position(|it| it.boot == boot).unwrap_or(0);
         let first = first + stretches().skip(first + 1).take_while(has_followed).count();
-        let (mut steps, mut most) = (0, 0);
+        let (mut steps, mut most, present) = (0, 0, stretches().next_back()?);
+        let is_teller = self.tellers.get(&deleter.node) == Some(&deleter.boot);
         for (index, stretch) in stretches().skip(first).enumerate() {
             steps += if index > 0 { stretch.step_ms } else { 0 };
-            if let Some(lag) = stretch.lags_ms.get(&node) {
-                most = most.max(steps + lag);
+            let lag = stretch.lags_ms.get(&deleter.node).copied();
+            let is_exact = lag.is_some() && is_teller && stretch.boot == present.boot;
+            let its_most = lag.unwrap_or(0).max(if is_exact { 0 } else { stretch.most_ms });
+            most = most.max(steps + its_most);
+            // If that leaves the deletion in the future, its node's clock has gone back since, by any amount.
+            if std::ptr::eq(stretch, present) && deleter.ahead_ms > its_most + TOLERANCE_MS + 2 * DELAY_MS {
+                return Some(u64::MAX);
+            } else if lag.is_some() {
                 break;
             }
-            most = most.max(steps + stretch.most_ms);
         }
         // If that leaves the clock behind its own earlier readings, those that it has met are slow too.
         let earlier = stretches().take(first).map(|it| it.from_ms).max();
@@ -213,6 +236,14 @@ impl Lags {
         }
         (most > 0).then(|| wall_ms + most + 2 * DELAY_MS)
     }
+}
+
+/// The boot that has deleted a prefix, and how far its wall clock then was ahead of what this node's reads now.
+#[derive(Clone, Copy)]
+pub(super) struct Deleter {
+    pub node: NodeId,
+    pub boot: BootId,
+    pub ahead_ms: u64,
 }
 
 fn beyond_tolerance(ms: i64) -> u64 {

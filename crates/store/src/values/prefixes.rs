@@ -34,6 +34,8 @@ pub(super) struct DeletedPrefixes {
     stalled: BTreeMap<Box<str>, (String, u64)>,
     /// The keys that have a conflict only because of these deletions.
     pub(super) conflicts: BTreeSet<Box<str>>,
+    /// The latest time of any that the index has had.
+    last_ms: u64,
 }
 
 impl DeletedPrefixes {
@@ -46,6 +48,7 @@ impl DeletedPrefixes {
         if deletions.is_empty() {
             self.index.remove(prefix);
         }
+        self.last_ms = self.last_ms.max(new.map_or(0, |new| new.version.wall_ms()));
         self.stalled.remove(prefix);
         self.sweeps.insert(prefix.into(), prefix.into());
     }
@@ -126,6 +129,10 @@ impl Store {
 
     pub(super) fn has_deleted_prefixes(&self, kind: TypeId) -> bool {
         !self.prefixes(kind).index.is_empty()
+    }
+
+    pub(super) fn last_prefix_deletion_ms(&self, kind: TypeId) -> u64 {
+        self.prefixes(kind).last_ms
     }
 
     /// Whether the deletion of a prefix frees room, or repeats one that may have.

@@ -15,6 +15,7 @@ use rille_types::{BootId, FILE_NOTES, NodeId, Time, TypeId, Version};
 use rille_wire::key::first_key;
 use rille_wire::{Ancestry, RecordId, RunName, WallClock};
 
+use super::lags::{Deleter, TOLERANCE_MS};
 use super::tombstone::{deleted_key, plain_key};
 use crate::deltas::payload::Payload;
 use crate::record::Content;
@@ -41,19 +42,29 @@ impl Store {
         is_needed.then(|| self.values.lags.clock(now))?
     }
 
-    /// The payload for a deletion of a prefix.
-    pub fn heard_of(&self, kind: TypeId) -> Bytes {
+    /// The payload for a deletion of a prefix, which is made at `wall_ms`. Its version may be later.
+    pub fn heard_of(&self, kind: TypeId, wall_ms: u64) -> Bytes {
         let runs = self.runs_of(kind).map(|(_, run)| run);
         let runs =
             runs.filter(|run| run.name.origin != self.me && run.ancestry != Ancestry::Proxy && run.end > 0);
         let ends = runs.map(|run| run.id_at(run.end)).map(|id| (id.origin, id.boot, id.seq));
-        table::encode(&ends.collect::<HeardEnds>()).into()
+        table::encode(&(ends.collect::<HeardEnds>(), wall_ms)).into()
+    }
+
+    /// Whether the clock has been seen to be slow, or a deletion of one of a type's prefixes may show that.
+    fn may_be_slow(&self, kind: TypeId) -> bool {
+        self.values.lags.has_any() || self.ahead_ms(self.last_prefix_deletion_ms(kind)) > TOLERANCE_MS
+    }
+
+    /// How far a time is ahead of the wall clock, once a commit has read that.
+    fn ahead_ms(&self, wall_ms: u64) -> u64 {
+        self.values.lags.clock(self.now).map_or(0, |clock| wall_ms.saturating_sub(clock.wall_ms))
     }
 
     /// Whether own values of a type that a deleted prefix hides may yet be rescued.
     pub fn is_rescuing(&self, kind: TypeId) -> bool {
         let is_unentered = |no| self[no].ancestry == Ancestry::Proxy && self[no].applied < self[no].top();
-        self.values.lags.has_any() && (self.is_sweeping(kind) || self.stream(kind, self.me).any(is_unentered))
+        self.may_be_slow(kind) && (self.is_sweeping(kind) || self.stream(kind, self.me).any(is_unentered))
     }
 
     /// Whether a value is a copy that a deleted prefix spares.
@@ -86,7 +97,7 @@ impl Store {
     /// Whether teammates' deletions of prefixes must wait until it is known which own values are the last: a lost past, or an own
     /// such deletion, may have replaced them.
     pub(super) fn is_unfit_to_rescue(&self, kind: TypeId) -> bool {
-        self.values.lags.has_any()
+        self.may_be_slow(kind)
             && (self.hold_stage() == Some(Stage::Start) || self.versions.is_prefix_pending(kind))
     }
 
@@ -118,7 +129,7 @@ impl Store {
     pub(super) fn remove_older_own(&mut self, key: &str, record: Current, again: &mut Vec<Content>) {
         let RunName { kind, origin, .. } = self[record.run].name;
         let older = self.current(kind, plain_key(key), origin).filter(|old| old.version < record.version);
-        if let Some(old) = older.filter(|_| origin == self.me && self.values.lags.has_any()) {
+        if let Some(old) = older.filter(|_| origin == self.me && self.may_be_slow(kind)) {
             self.set_current(kind, plain_key(key), origin, None);
             self.give_way(plain_key(key), old, record, again);
         }
@@ -126,7 +137,7 @@ impl Store {
 
     pub(super) fn rescued_version(&mut self, key: &str, value: Current) -> Option<Version> {
         let RunName { kind, origin, .. } = self[value.run].name;
-        if origin != self.me || !self.values.lags.has_any() || deleted_key(key).is_some() {
+        if origin != self.me || !self.may_be_slow(kind) || deleted_key(key).is_some() {
             return None;
         }
         // A file's notes are deleted once it is forgotten, and no program could end their conflicts.
@@ -144,31 +155,26 @@ impl Store {
             Vec::from_iter(deleters.map(|(key, it)| (it, self.rank_of(key, it)))),
             self.original(key, value),
         );
-        let is_later =
-            deleters.iter().all(|(it, _)| self.may_be_later(written, *it) && !self.had_heard(*it, written));
+        let is_later = deleters.iter().all(|(it, _)| self.may_be_later(written, *it));
         deleters.iter().max_by_key(|(it, _)| it.version).filter(|_| is_later)?.1.rescued_version()
     }
 
-    /// Whether an own write may be later than a teammate's deletion, by that one's clock.
-    fn may_be_later(&self, write: Current, deletion: Current) -> bool {
-        let deleter = self.rank(deletion).1;
-        let Some(run) = self.get(write.run).filter(|_| deleter != self.me) else { return false };
+    /// Whether an own write may be later than a teammate's deletion, by that one's clock, and was not known to it.
+    fn may_be_later(&mut self, write: Current, deletion: Current) -> bool {
+        let RunName { kind, origin: node, .. } = self[deletion.run].name;
+        let Some(run) = self.get(write.run).filter(|_| node != self.me) else { return false };
         let writer = (run.id_at(write.end).boot, self.incarnation());
-        self.values.lags.corrected(writer, write.version.wall_ms(), deleter)
-            >= Some(deletion.version.wall_ms())
-    }
-
-    /// Whether the node that made a deletion is known to have heard of an own write by then.
-    fn had_heard(&mut self, deletion: Current, write: Current) -> bool {
-        let kind = self[deletion.run].name.kind;
-        let payload = self.fetch(deletion).and_then(|content| content.payload.open());
+        let payload = self.fetch(deletion).and_then(|content| content.payload.open()).unwrap_or_default();
         // Format 6 has no such payload, and neither has the copy that a full node makes. The clocks then decide alone.
-        let Some(heard) = payload.and_then(|bytes| postcard::from_bytes::<HeardEnds>(&bytes).ok()) else {
-            return false;
-        };
-        heard.into_iter().filter(|(origin, ..)| *origin == self.me).any(|(origin, boot, seq)| {
+        let (heard, rest) = postcard::take_from_bytes::<HeardEnds>(&payload).unwrap_or_default();
+        let ahead_ms = self.ahead_ms(postcard::from_bytes(rest).unwrap_or(0));
+        let deleter = Deleter { node, boot: self[deletion.run].id_at(deletion.end).boot, ahead_ms };
+        let had_heard = |(origin, boot, seq)| {
             let end = self.locate(RecordId { kind, origin, boot, seq });
             end.is_none_or(|end| self.precedes((write.run, write.start + 1), end))
-        })
+        };
+        self.values.lags.corrected(writer, write.version.wall_ms(), deleter)
+            >= Some(deletion.version.wall_ms())
+            && !heard.into_iter().filter(|(origin, ..)| *origin == self.me).any(had_heard)
     }
 }
