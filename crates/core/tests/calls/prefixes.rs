@@ -313,6 +313,36 @@ fn a_damaged_deletion_is_fetched_again_and_brings_nothing_back() {
 }
 
 #[test]
+fn a_deletion_outlives_damage_to_its_only_copy() {
+    for (is_prefix, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut team = Script::new(3, None);
+        team.write_all(1, LATEST, &[("damaged/", b"old"), ("kept", b"x")]).unwrap();
+        team.run(7);
+        team.group(&[]);
+        team.wall_ms += 1000;
+        let receipt = match is_prefix {
+            true => delete_prefix(&mut team, 0, "damaged/"),
+            false => delete(&mut team, 0, "damaged/"),
+        };
+        let key = if is_prefix { prefix_key("damaged/") } else { "damaged/\0".into() };
+        team.write(0, ALL, "", b"later");
+        team.run(2);
+        team.damage_first(0, key.as_bytes());
+        if restarts {
+            team.restart(0);
+        }
+        let call = team.nodes[0].wait_replicated(team.now, receipt).unwrap();
+        team.in_range.fill(true);
+        for _ in 0..20_000 {
+            team.step();
+            team.nodes[0].check_invariants();
+        }
+        assert_all_have(&mut team, &["kept=x"]);
+        assert!(team.notices[0].contains(&Notice::Replicated(call)), "{is_prefix} {restarts}");
+    }
+}
+
+#[test]
 fn a_full_node_takes_the_deletion_of_a_prefix_from_itself_and_from_a_teammate() {
     for deleter in 0..2 {
         let mut team = Script::new(2, None);

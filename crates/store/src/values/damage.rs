@@ -1,7 +1,7 @@
 //! Follows the current `latest` values whose bytes damage has taken.
 //!
 //! Such a value stays in the table while teammates are asked for it. If its place becomes void instead, it is lost here:
-//! its entry goes, so that any other value of its key can take its place.
+//! its entry goes, so that any other value of its key can take its place. A tombstone is written again instead, since its entry has all that it says.
 //!
 //! Invariant: no entry of a bulk type has a void place.
 
@@ -12,7 +12,7 @@ use rille_log::RunNo;
 use rille_wire::RunName;
 
 use super::lags::Lags;
-use super::tombstone::plain_key;
+use super::tombstone::{deleted_key, plain_key};
 use crate::record::is_obsolete;
 use crate::table::{self, Current};
 use crate::{Store, StoreEvent};
@@ -107,7 +107,13 @@ impl Store {
                 self.values.damage.values.insert((no, value.start), (key, value));
                 continue;
             }
-            self.set_current(kind, &key, origin, None);
+            let copy =
+                deleted_key(&key).and_then(|it| self.append_tombstone(kind, it, origin, value.version));
+            let entry = copy.and_then(|copy| Some((copy, self.fetch(copy)?.checksum())));
+            self.set_current(kind, &key, origin, entry);
+            if entry.is_some() {
+                continue;
+            }
             self.values.damage.lost.push((key, value));
             self.events.insert(StoreEvent::ValuesLost);
             if origin == self.me {

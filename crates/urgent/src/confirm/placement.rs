@@ -77,7 +77,13 @@ impl Placement {
         let known_from = if head.superseded && !is_old_copy { first } else { feed.known_from(first) };
         let seen = if is_old_copy { open.seen_with_old } else { open.seen };
         let (oldest, newest, youngest) = seen.map_or((first, 0, born), |(a, b, born)| (a, b + 1, born));
-        let (oldest, follows_hole) = (if known_from > 0 { 0 } else { oldest }, known_from >= newest.max(1));
+        let oldest = match () {
+            () if known_from == 0 => oldest,
+            // A restart must know that they have been called dead, or it would not offer them to those who have heard that.
+            () if !head.superseded && !feed.old_copies.is_empty() => oldest.min(feed.frontier()),
+            () => 0,
+        };
+        let follows_hole = known_from >= newest.max(1);
         let youngest = if follows_hole { youngest.max(born + doubt as i64) } else { youngest };
         let mut checksum = crc32fast::Hasher::new();
         feed.parts.range(parts.clone()).for_each(|part| checksum.update(&part.bytes));
@@ -239,7 +245,8 @@ impl Urgent {
             let dead_at = feed.dying_holes.entry(first).or_insert(alone_at);
             *dead_at = alone_at.min(*dead_at);
         }
-        match placement.open == first && feed.known_from(first) == (first - placement.dead).max(1) {
+        let may_follow_hole = placement.open == first || !feed.old_copies.is_empty();
+        match may_follow_hole && feed.known_from(first) == (first - placement.dead).max(1) {
             true => feed.logged_early.insert(first),
             false => feed.logged_early.remove(&first),
         };

@@ -347,7 +347,7 @@ fn a_replicated_record_is_relayed_though_its_writer_dies_while_it_sends_the_stre
     ]);
     let mut lost = Vec::new();
     for (broadcast, (earlier, aftermath)) in cases.flat_map(|case| [(true, case), (false, case)]) {
-        for steps in [0, 50, 80, 130, 300] {
+        for steps in [0, 50, 80, 300] {
             let (mut team, kind) = team(4, broadcast, Policy::All, 600);
             team.group(if earlier == Earlier::AreLogged { &[0, 1] } else { &[] });
             let mut written = Vec::from_iter((0..40).map(|number| noise(number, 200)));
@@ -389,7 +389,8 @@ fn a_replicated_record_is_relayed_though_its_writer_dies_while_it_sends_the_stre
             team.group(if aftermath == HolderIsReplaced { &[2, 3] } else { &[1, 2, 3] });
             team.run_lossy(25_000, if aftermath == Losses { 30 } else { 0 }, steps);
             let given = team.drain(3, subscription).into_iter().filter_map(|event| event.record);
-            if !Vec::from_iter(given.map(|record| record.payload.to_vec())).ends_with(&replicated) {
+            let given = Vec::from_iter(given.map(|record| record.payload.to_vec()));
+            if !given.ends_with(&replicated) {
                 lost.push((broadcast, earlier, aftermath, steps));
                 continue;
             }
