@@ -65,9 +65,28 @@ It now reads the wall clock at that moment, and not at the last commit. A team t
 
 A pipe carries no such item. So a team's very first deletion can outrun the clock there, for a writer that is less than 5 s slow.
 
+## Later mends
+
+| case | mend | its cost |
+| --- | --- | --- |
+| A slow carrier restarts on its way | It tells each teammate's last known lag, less the steps since. | After a start that has set its clock, the lag is too high until it meets that teammate again. |
+| The deleter has fallen behind too, and either has met a right clock | A teammate's clock speaks only for the boot that told it. Otherwise the fastest clock counts as well. Only memory has those boots. | Beside one fast clock, a restart of either node keeps earlier unheard writes as conflicts. |
+| The deleter's clock has gone back | A deletion has its node's wall clock. If that is still in the future of the corrected clock, the lag is unknown. Its version would not do, since that can lead a right clock by 9 s. | Six bytes in a prefix's deletion. |
+| The write is of 0.8.0, of a lost disk, or over 64 boots old | The first stretch stands in. | Needless conflicts, if the clock was right then. |
+
+## Two histories
+
+A rover and a lander have met with right clocks at time 0, and have parted.
+
+1. The rover sleeps for 20 minutes, and its clock stands still. At minute 20 the lander deletes, and the rover writes just after, at its minute 0. The lander then sleeps for 20 minutes, and its clock stands still. They meet, and both clocks read 20.
+2. The rover restarts at once, and writes at minute 0. At minute 20 the lander deletes, and restarts at once. They meet, and both clocks read 20.
+
+Each node has the same disk, the same readings of both its clocks and the same frames in both. The write is later in the first, and earlier in the second.
+To keep it in both would keep an absent rover's earlier writes after any restart, also with right clocks, and so their room.
+
 ## What is left
 
 - [Only the origin rescues](bugs/values/dead-slow-writer-loses-values-to-deleted-prefix.md).
 - A clock that stood still in a sleep, met nobody in that boot, and is right in the next leaves the same disks and frames as a right one.
-- If the deleter's clock falls as far behind before the two meet, they agree, and nothing is rescued. That has an open test.
+- If the deleter's clock stands still as long before the two meet, they agree, and nothing is rescued. That has an open test, and [cannot be told](#two-histories) from right clocks.
 - Writes and deletions of a single key still go by the clocks as they read.

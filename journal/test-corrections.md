@@ -1081,3 +1081,8 @@ The new test of a yard with hidden nodes went from 5 to 3.7 Mbit/s when two step
 
 The set-up of `a_promoted_observer_confirms_a_record_only_with_all_that_a_member_lacks_before_it` gave an observer 30 s to skip what its neighbour had pruned. It now [recalls that](bugs/room/copies-64.md) while it knows a way to the writer, which outlasts the link by about as long.
 So it gets 70 s. The set-up still asserts that it has skipped, and the rest is the same.
+
+## A deleter that sleeps
+
+`slow-clocks-writes-still-vanish --deleter-sleeps` set the deleter's clock back by 10 s without letting that time pass. A node [now notices that](slow-clocks.md#later-mends) for as long as the deletion is in its future, so the script's result came to depend on the host's speed.
+The deleter now does sleep for those 10 s, which is the case that stays open. The first form is `later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind`, which passes.

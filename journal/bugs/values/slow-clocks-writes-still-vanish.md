@@ -6,6 +6,6 @@
 
 **Cause,** from reading. [The rescue](prefix-deletion-removes-later-writes-of-slow-clock.md) goes by the writer's own lag behind the deleter, which none of these shows. `Lags::corrected` also discards a known lag once the clock has been set.
 
-**Fix.** A node tells its lag with its clock, a later comparison never lowers a lag, and a clock that is behind its own earlier readings has every unheard value rescued. That costs up to five more bytes in a slow node's item. Open (`--deleter-sleeps`): a deleter that has fallen as far behind.
+**Fix.** A node tells its lag with its clock, a later comparison never lowers a lag, and a clock that is behind its own earlier readings has every unheard value rescued. That costs up to five more bytes in a slow node's item. A deleter whose clock has gone back, or a right clock that either has met, [shows the rest](../../slow-clocks.md#later-mends). Open (`--deleter-sleeps`): both clocks have only stood still.
 
 **Test.** `tests/bugs/fixed/slow-clocks-writes-still-vanish.py`.

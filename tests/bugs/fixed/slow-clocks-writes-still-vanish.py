@@ -4,7 +4,7 @@
 The rover sleeps for 10 s, in which its clock stands still and the lander deletes `a/`. It wakes that much behind (`--1970`: in 1970), and writes `a/k`. The writer lives, keeps its disk and hears of the deletion:
 - by default from the scout, whose clock is as slow, and which has met the lander in this boot;
 - `--set-at-boot`: from the lander, in its next boot, with a right clock. In the slow boot the scout, whose clock is right, has confirmed the write;
-- `--deleter-sleeps`: from the lander, which has woken as slow as the rover.
+- `--deleter-sleeps`: from the lander, which has slept as long as the rover, and whose clock has stood still too.
 Expected: once all have met, each node has `a/k` as a value or a conflict. With `--control` the slow rover hears of it from the lander, whose clock is right.
 """
 # Variants: --set-at-boot, --1970
@@ -51,7 +51,10 @@ if "--set-at-boot" in sys.argv:
     wake(rover, SLOW if lab.CONTROL else 0)
     team.groups([rover, lander])
 elif "--deleter-sleeps" in sys.argv:
-    wake(lander, 0 if lab.CONTROL else SLOW)
+    lander.stop()
+    time.sleep(-SLOW)
+    lander.clock = 0 if lab.CONTROL else SLOW
+    lander.start()
     team.groups([rover, lander])
 else:
     wake(scout, SLOW)

@@ -1,4 +1,4 @@
-"""A deleted prefix still removes a slow clock's later write, if a carrier that is as slow restarts on its way.
+"""A deleted prefix removed a slow clock's later write, if a carrier that is as slow restarts on its way.
 
 The team meets with right clocks. Two rovers sleep for 12 s, and their clocks stand still. The lander deletes a prefix, and the rover then writes
 under it. The scout takes the deletion from the lander, restarts its process, and brings it to the rover.
