@@ -72,7 +72,7 @@ A pipe carries no such item. So a team's very first deletion can outrun the cloc
 | A slow carrier restarts on its way | It tells each teammate's last known lag, less the steps since. | After a start that has set its clock, the lag is too high until it meets that teammate again. |
 | The deleter has fallen behind too, and either has met a right clock | A teammate's clock speaks only for the boot that told it. Otherwise the fastest clock counts as well. Only memory has those boots. | Beside one fast clock, a restart of either node keeps earlier unheard writes as conflicts. |
 | The deleter's clock has gone back | A deletion has its node's wall clock. If that is still in the future of the corrected clock, the lag is unknown. Its version would not do, since that can lead a right clock by 9 s. | Six bytes in a prefix's deletion. |
-| The write is of 0.8.0, of a lost disk, or over 64 boots old | The first stretch stands in. | Needless conflicts, if the clock was right then. |
+| The write is of 0.8.0, of a lost disk, over 64 boots old, or here only as a teammate's copy | The stretch of its time stands in, or else the first. Always the first added each later step of the clock, and 2 of about 100 seeds then rescued with right clocks. | Needless conflicts, if the clock was right then. |
 
 ## Two histories
 

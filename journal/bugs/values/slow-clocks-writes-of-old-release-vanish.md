@@ -6,6 +6,6 @@
 
 **Cause.** `Lags::corrected` knew no lag for a boot without a stretch, and those of 0.8.0 have none.
 
-**Fix.** The first stretch stands in. That also serves the boots of a lost disk, and costs needless conflicts if the clock was right then.
+**Fix.** The stretch of the write's time stands in, or else the first. That also serves the boots of a lost disk and teammates' copies, and costs needless conflicts if the clock was right then.
 
 **Test.** `slow-clocks-writes-of-old-release-vanish`, and `a_writer_that_has_lost_its_disk_rescues_what_a_teammate_brings_back`.

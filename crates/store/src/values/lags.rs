@@ -5,7 +5,7 @@
 //!
 //! A *stretch* is the part of a boot between two forward steps
 //! of the clock. One in which a teammate was not met is taken to have lagged as the next in which it was, or as it did behind others.
-//! So is a boot that has no stretch. A teammate's clock may have fallen behind at a start, so it speaks only for the boot that told it.
+//! A write whose boot has no stretch goes by its time. A teammate's clock may have fallen behind at a start, so it speaks only for the boot that told it.
 //!
 //! Invariant: a lag errs on the high side, and never changes a write's version by itself.
 
@@ -211,8 +211,12 @@ impl Lags {
     ) -> Option<u64> {
         let stretches = || self.stretches.iter().map(|(_, it)| it).filter(|it| it.incarnation == incarnation);
         // A write has its time a moment before the commit that notices a step.
-        let has_followed = |it: &&ClockStretch| it.boot == boot && it.from_ms <= wall_ms + TOLERANCE_MS;
-        let first = stretches().position(|it| it.boot == boot).unwrap_or(0);
+        let has_begun = |it: &ClockStretch| it.from_ms <= wall_ms + TOLERANCE_MS;
+        let has_followed = |it: &&ClockStretch| it.boot == boot && has_begun(it);
+        // Neither a teammate's copy nor a write from before the first stretch has one of these boots.
+        let by_time =
+            || stretches().enumerate().filter(|(_, it)| has_begun(it)).last().map(|(index, _)| index);
+        let first = stretches().position(|it| it.boot == boot).or_else(by_time).unwrap_or(0);
         let first = first + stretches().skip(first + 1).take_while(has_followed).count();
         let (mut steps, mut most, present) = (0, 0, stretches().next_back()?);
         let is_teller = self.tellers.get(&deleter.node) == Some(&deleter.boot);
