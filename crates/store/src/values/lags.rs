@@ -24,6 +24,8 @@ pub(super) const TOLERANCE_MS: u64 = 1000;
 const DELAY_MS: u64 = 250;
 /// A power cut puts a node's versions less than this ahead of its wall clock.
 const MOST_LEAD_MS: u64 = 5000;
+/// After a restore they are less than this ahead. A fastest clock that leads by no more may only be that of such a node's versions.
+const MOST_RESTORED_LEAD_MS: u64 = 10_000;
 /// So many are kept, which is four days of a robot that sleeps every 90 minutes.
 const MOST_STRETCHES: usize = 64;
 
@@ -223,7 +225,8 @@ impl Lags {
         for (index, stretch) in stretches().skip(first).enumerate() {
             steps += if index > 0 { stretch.step_ms } else { 0 };
             let lag = stretch.lags_ms.get(&deleter.node).copied();
-            let is_exact = lag.is_some() && is_teller && stretch.boot == present.boot;
+            let is_exact = lag.is_some()
+                && (is_teller && stretch.boot == present.boot || stretch.most_ms <= MOST_RESTORED_LEAD_MS);
             let its_most = lag.unwrap_or(0).max(if is_exact { 0 } else { stretch.most_ms });
             most = most.max(steps + its_most);
             // If that leaves the deletion in the future, its node's clock has gone back since, by any amount.
