@@ -1086,3 +1086,16 @@ So it gets 70 s. The set-up still asserts that it has skipped, and the rest is t
 
 `slow-clocks-writes-still-vanish --deleter-sleeps` set the deleter's clock back by 10 s without letting that time pass. A node [now notices that](slow-clocks.md#later-mends) for as long as the deletion is in its future, so the script's result came to depend on the host's speed.
 The deleter now does sleep for those 10 s, which is the case that stays open. The first form is `later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind`, which passes.
+
+## Waits for a pruned record after a disk fault
+
+`a_record_stays_replicated_when_its_only_keeper_loses_its_disk_after_both_have_pruned_it` demanded "lost" from a wait for a node that had received the record and then lost its disk.
+That is [the wrong answer](bugs/waits/pruned-record-is-called-lost.md). It now demands "unknown", and has a further write, after which the wait for any node must still say "replicated".
+
+Four tests added their newcomer on a blank disk, which its node cannot tell from a lost one. They now give it a first log, as the daemon does, and demand "lost" as before.
+They are the three whose names begin with `a_newcomer_`, in `acknowledgements.rs`, `waits.rs` and `upgrades.rs`, and `a_skipped_record_is_not_received_although_a_later_run_vouches_for_its_place`.
+
+## A claim that is given up during a pause
+
+`claim-given-up-during-pause-stays-held` paused a node 160 times, of which about two hit the window, and took 80 s. It now makes the same order of events every time: the cancellation follows the answer.
+It also demands that a closed connection releases nothing.
