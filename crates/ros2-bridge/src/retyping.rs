@@ -3,19 +3,22 @@
 //! A node that has lost its disk may lack a type until it has the team's revision. The bridge then *guesses* that it is a bulk `all`
 //! type, and only spools the topic. Invariant: under a guess nothing is written to the node, or read from it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::future::pending;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rille_client::Status;
+use rille_client::{NewRecord, Policy, Status, clock};
 use tokio::time::sleep;
 
 use crate::backlog::cursor;
 use crate::bridge::Bridge;
 use crate::ledger::Ledger;
+use crate::outbox::Outbox;
 use crate::routes::{Route, sort_in};
-use crate::state::{State, has_entries};
+use crate::spooler::Spooler;
+use crate::state::has_entries;
 
 /// How often a guess is checked.
 const PAUSE: Duration = Duration::from_millis(200);
@@ -49,7 +52,7 @@ pub async fn wrong_guess(bridge: &Bridge) {
 /// Brings what an earlier run has left of a topic in line with its present type, or refuses the topic.
 pub async fn adopt(bridge: &Bridge, route: &Route, status: &Status) -> Result<()> {
     let state = &bridge.state;
-    settle_guess(route, state).await?;
+    settle_guess(bridge, route).await?;
     let (file, cursor) = (state.file(&route.topic, "type"), cursor(route));
     if let Some(kind) = file.load::<Option<String>>() {
         if kind == route.kind {
@@ -98,9 +101,10 @@ pub async fn adopt(bridge: &Bridge, route: &Route, status: &Status) -> Result<()
     Ok(())
 }
 
-/// Removes the spool of a wrong guess. Publishers then offer their histories again, and time-sensitive messages have expired.
+/// Removes the spool of a wrong guess. Of a `latest` topic only the newest message counts, and time-sensitive ones have expired.
 /// The ledger stays, since it says which of those were saved before, and may have been deleted since.
-async fn settle_guess(route: &Route, state: &State) -> Result<()> {
+async fn settle_guess(bridge: &Bridge, route: &Route) -> Result<()> {
+    let state = &bridge.state;
     let of_type = |extension| state.file_of_type(&route.topic, &route.kind, extension);
     let (guess, spool) = (of_type("guess"), of_type("spool"));
     if route.is_guessed() {
@@ -108,13 +112,36 @@ async fn settle_guess(route: &Route, state: &State) -> Result<()> {
     } else if guess.load() {
         if !route.has_backlog() {
             if has_entries(spool.path()) {
-                tracing::warn!("dropped the spool of {}, since {:?} has no backlog", route.topic, route.kind);
+                let Route { topic, kind, .. } = route;
+                if !route.has_value() {
+                    tracing::warn!("dropped the spool of {topic}, since {kind:?} has no backlog");
+                } else if let Err(cause) = save_newest(bridge, route).await {
+                    tracing::warn!("dropped the newest message in the spool of {topic}: {cause:#}");
+                }
                 fs::remove_dir_all(spool.path())
                     .with_context(|| format!("cannot remove {}", spool.path().display()))?;
             }
             state.file(&route.topic, "type").remove();
         }
         guess.remove();
+    }
+    Ok(())
+}
+
+/// Saves the newest message that a wrong guess has spooled of a `latest` topic, unless that run has.
+async fn save_newest(bridge: &Bridge, route: &Route) -> Result<()> {
+    let guessed = Route { policy: Policy::All, ..route.clone() };
+    let spooler = Spooler::open(&guessed, &bridge.state).await?;
+    let mut ledger = Ledger::open(bridge, &bridge.client, &guessed).await;
+    let mut outbox = Outbox::new(&guessed, ledger.saved().clone(), ledger.turn(), BTreeMap::new(), None);
+    spooler.recover(&mut outbox).await?;
+    outbox.keep_newest();
+    let outbox = outbox.into();
+    spooler.fetch(&outbox).await;
+    let batch = outbox.into_inner().oldest(1, clock::now());
+    if let [newest] = &batch[..] {
+        let record = NewRecord::new(&route.kind, &route.topic, newest.change.payload.clone());
+        ledger.enter(&batch, vec![record]).await?;
     }
     Ok(())
 }
