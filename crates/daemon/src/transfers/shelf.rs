@@ -192,3 +192,27 @@ pub fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
     }
     (u32::from_le_bytes(*checksum) == crc32fast::hash(state)).then_some(saved)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_of_0_8_0_is_read_and_keeps_what_is_added_to_it() {
+        let manifest = ("file", "plan", "rover", 5u64, [7u8; 32], false, false, 900u64, None::<u64>);
+        // An outgoing file in its first pass, with all of it queued.
+        let state = encode(&(0u8, manifest, 0u32, [(0u64, 5u64)].as_slice(), false, false));
+        let old = [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat();
+        for has_bytes in [true, false] {
+            let Some(Saved::Outgoing(mut file)) = decode(&old, has_bytes) else { panic!("it is damaged") };
+            assert_eq!(
+                (file.manifest.sent_ms, file.manifest.follows.len(), file.accepted_in),
+                (900, 0, None)
+            );
+            (file.manifest.follows, file.accepted_in) = (vec![Place { origin: 1, rank: (2, 3) }], Some(4));
+            let new = checked(&Saved::Outgoing(file.clone()));
+            let Some(Saved::Outgoing(read)) = decode(&new, has_bytes) else { panic!("it is damaged") };
+            assert_eq!((read.manifest, read.accepted_in), (file.manifest, Some(4)));
+        }
+    }
+}
