@@ -6,8 +6,11 @@
 
 **Cause.** Any value from another branch counted as an older one that had won. The restore had put the first write back on this disk's branch.
 
-**Fix.** If the winner has a later time and a later epoch, and the first write is known to have been replicated, the winner is its successor. With a later time and only one of the other two, the wait says "unknown".
-A write on a backup that nobody had noticed, with a clock that has gone back, looks just like that.
+**Fix.** There are three signs that the winner is a successor: it has a later time, it has a later epoch, and the first write is known to have been replicated. With all three it counts as one.
+With two the wait says "unknown", since a write on a backup that nobody had noticed can show those too.
+My first fix demanded the later time in any case. The tester then drew a rewrite with a slow clock, which still got "lost".
+
+**What is left.** With one sign or none, the value counts as lost to an older one. That is wrong if the clock was slow and the backup had not yet saved the acknowledgement.
 
 **Test.** `a_value_that_a_later_disk_has_replaced_is_not_lost_when_a_restore_brings_it_back`.
 

@@ -336,17 +336,22 @@ impl Node {
         let is_overtaken = |value: &Current| {
             store.has_overtaken(store.original(key, *value), written) && store.has_other_past(written)
         };
-        // A restore can also bring a value back that another disk had seen and replaced. Only the clocks tell that apart.
+        // A restore can also bring back a value that another disk had rightly replaced. No one sign of that is proof.
         let rival = current.filter(is_overtaken);
-        let (is_later, is_of_later_epoch) = rival.map_or((false, false), |it| {
-            (it.version.time() > version.time(), epoch_of(it.version) > epoch_of(*version))
+        let signs = rival.map_or([false; 3], |it| {
+            let is_of_later_epoch = epoch_of(it.version) > epoch_of(*version);
+            [
+                it.version.time() > version.time(),
+                is_of_later_epoch,
+                store.was_replicated(written.0, written.1),
+            ]
         });
-        let had_left = is_later && store.was_replicated(written.0, written.1);
-        let Some(value) = current.filter(|_| rival.is_none() || had_left && is_of_later_epoch) else {
+        let signs = signs.into_iter().filter(|sign| *sign).count();
+        let Some(value) = current.filter(|_| rival.is_none() || signs == 3) else {
             let may_come = current.is_none() && !store.stream(kind, origin).all(|run| store[run].is_whole());
             return if may_come || store.versions.is_pending(kind, key) {
                 Verdict::Open
-            } else if had_left || is_later && is_of_later_epoch {
+            } else if signs == 2 {
                 Verdict::Unknown
             } else {
                 Verdict::Lost
