@@ -88,6 +88,7 @@ impl Worker {
             let is_damaged = catalog.awaited(manifest).any(|node| told(node).0 == State::Lost);
             let state = match self.sender.files.get(&id) {
                 Some(file) if file.is_cancelled => State::Removed,
+                Some(file) if file.is_emptied => State::Delivered,
                 Some(_) if manifest.offered => State::Offered,
                 Some(_)
                     if is_damaged || !recipients.is_empty() && !catalog.has_recipients(&manifest.kind) =>

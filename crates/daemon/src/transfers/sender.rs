@@ -65,7 +65,7 @@ impl OfFile for Outgoing {
 
 impl Outgoing {
     fn has_chunks(&self) -> bool {
-        !self.queue.is_empty() && !self.is_cancelled
+        !self.queue.is_empty() && !self.is_cancelled && !self.is_emptied
     }
 
     fn new(manifest: Manifest) -> Self {
@@ -240,7 +240,7 @@ impl Sender {
             self.files.remove(&id);
             return shelf.remove_all(id);
         }
-        let is_delivered = is_delivered || catalog.source(id) == Some(Source::Delivered);
+        let is_delivered = is_delivered || file.is_emptied || catalog.source(id) == Some(Source::Delivered);
         file.is_cancelled |= catalog.source(id) == Some(Source::Cancelled);
         file.take_epoch(catalog, shelf, id)?;
         let recipients = catalog.recipients(&file.manifest.kind, &file.manifest.origin);

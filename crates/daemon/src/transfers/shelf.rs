@@ -183,11 +183,15 @@ pub fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
     let flags = [u8::from(!has_bytes && state.first() == Some(&0)), 0];
     let padded = [state, &flags].concat();
     let (mut saved, rest) = postcard::take_from_bytes(&padded).ok()?;
-    // One of 0.8.0 ends there.
+    // One of 0.8.0 has nothing further.
     let (follows, accepted_in): (Vec<Place>, _) =
         if rest.len() > flags.len() { postcard::from_bytes(rest).ok()? } else { Default::default() };
     match &mut saved {
-        Saved::Outgoing(file) => (file.manifest.follows, file.accepted_in) = (follows, accepted_in),
+        Saved::Outgoing(file) => {
+            // It lacks that flag too. An emptied copy is still there.
+            file.is_emptied &= has_bytes;
+            (file.manifest.follows, file.accepted_in) = (follows, accepted_in);
+        }
         Saved::Incoming(file) => file.manifest.follows = follows,
     }
     (u32::from_le_bytes(*checksum) == crc32fast::hash(state)).then_some(saved)
@@ -201,7 +205,7 @@ mod tests {
     fn a_state_of_0_8_0_is_read_and_keeps_what_is_added_to_it() {
         let manifest = ("file", "plan", "rover", 5u64, [7u8; 32], false, false, 900u64, None::<u64>);
         // An outgoing file in its first pass, with all of it queued.
-        let state = encode(&(0u8, manifest, 0u32, [(0u64, 5u64)].as_slice(), false, false));
+        let state = encode(&(0u8, manifest, 0u32, [(0u64, 5u64)].as_slice(), false));
         let old = [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat();
         for has_bytes in [true, false] {
             let Some(Saved::Outgoing(mut file)) = decode(&old, has_bytes) else { panic!("it is damaged") };
@@ -209,6 +213,7 @@ mod tests {
                 (file.manifest.sent_ms, file.manifest.follows.len(), file.accepted_in),
                 (900, 0, None)
             );
+            assert!(!file.is_cancelled && !file.is_emptied);
             (file.manifest.follows, file.accepted_in) = (vec![Place { origin: 1, rank: (2, 3) }], Some(4));
             let new = checked(&Saved::Outgoing(file.clone()));
             let Some(Saved::Outgoing(read)) = decode(&new, has_bytes) else { panic!("it is damaged") };
