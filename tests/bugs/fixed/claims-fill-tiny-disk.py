@@ -5,23 +5,16 @@ The log's reserve and the room of its tail take nearly all of that, so no segmen
 """
 
 import asyncio
-import subprocess
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
-from claims_lab import CONTROL, start, team
-from shim import Channel
+import lab
+from claims_lab import CONTROL, start
+from names_lab import fast_team, give_disks
 
-channel = Channel(20_000_000)
-channel.groups(range(3))
-node, *_ = nodes = team(3, radio=channel, rate_bps=20_000_000, top='disk_budget = "4MiB"' * CONTROL)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o size=6m disk "$0"; cp -a "$0.new"/. "$0"'
-subprocess.run(["sh", "-ec", script, node.dir], check=True)
-lab.mounts.append(node.dir)
+_, nodes = fast_team(3, top='disk_budget = "4MiB"' * CONTROL)
+node = nodes[0]
+give_disks("6m", node)
 start(nodes)
 
 

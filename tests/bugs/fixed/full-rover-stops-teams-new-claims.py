@@ -9,22 +9,17 @@ Expected: n0 is granted a new task. Teammates refuse only if "names alone fill t
 import asyncio
 import contextlib
 import os
-import subprocess
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
+import lab
 from claims_lab import CONTROL, start, team
+from names_lab import give_disks
 from shim import Radio
 
 radio = Radio()
 lander, _, rover = nodes = team(3, radio=radio, rate_bps=4_000_000)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o size=32m disk "$0"; cp -a "$0.new"/. "$0"'
-subprocess.run(["sh", "-ec", script, rover.dir], check=True)
-lab.mounts.append(rover.dir)
+give_disks("32m", rover)
 start(nodes)
 
 

@@ -9,22 +9,16 @@ Expected: a new name gets `DiskFull`, "and other calls go on" (limits.md). So th
 import asyncio
 import contextlib
 import os
-import subprocess
 import time
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
+import lab
 from claims_lab import CONTROL, say, start, team
+from names_lab import give_disks, with_failed_commits
 
 nodes = team(4, rate_bps=20_000_000)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o size=16m disk "$0"; cp -a "$0.new"/. "$0"'
-for node in nodes:
-    subprocess.run(["sh", "-ec", script, node.dir], check=True)
-    lab.mounts.append(node.dir)
+give_disks("16m", *nodes)
 start(nodes)
 nodes.pop().kill()
 
@@ -50,7 +44,7 @@ async def main() -> None:
         await rover.retire("n3", force=True, timeout=25)
     except (rille.Error, TimeoutError) as error:
         lab.verdict(False, f"the retirement failed: {error}"[:300])
-    failed = [node.name for node in nodes if "a commit failed" in node.log()]
+    failed = with_failed_commits(nodes)
     lab.verdict(not failed, f"n3 is retired; commits have failed on {failed}")
 
 

@@ -9,27 +9,19 @@ Expected: no commit fails, n4 votes again within a minute, and n0's calls are an
 import asyncio
 import contextlib
 import os
-import subprocess
 import sys
 import time
 
-import lab
-
-lab.own_mounts()
-
 import rille
 
-from claims_lab import CONTROL, say, start, team
-from shim import Channel
+import lab
+from claims_lab import CONTROL, say, start
+from names_lab import fast_team, give_disks, with_failed_commits
 
 NAMES = int(sys.argv[sys.argv.index("--names") + 1]) if "--names" in sys.argv else 20_000
-channel = Channel(20_000_000)
-channel.groups(range(5))
-node, *_, last = nodes = team(5, radio=channel, rate_bps=20_000_000)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o size=12m disk "$0"; cp -a "$0.new"/. "$0"'
-for each in nodes:
-    subprocess.run(["sh", "-ec", script, each.dir], check=True)
-    lab.mounts.append(each.dir)
+channel, nodes = fast_team(5)
+node, *_, last = nodes
+give_disks("12m", *nodes)
 start(nodes)
 
 
@@ -56,7 +48,7 @@ async def main() -> None:
             await rover.claim("probe", timeout=30)
         slowest = max(slowest, time.monotonic() - asked)
         await asyncio.sleep(1)
-    failed = [each.name for each in nodes if "a commit failed" in each.log()]
+    failed = with_failed_commits(nodes)
     lab.verdict(
         votes and not failed and slowest < 30,
         f"n4 votes: {votes} after {time.monotonic() - began:.0f} s and {(channel.shared.sent_bytes - sent) / 1e6:.0f} MB of air; "

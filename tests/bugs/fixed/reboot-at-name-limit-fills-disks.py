@@ -7,70 +7,32 @@ Its computer then reboots once. Expected: no commit fails, and `my_tasks` answer
 """
 
 import asyncio
-import os
-import subprocess
 import sys
-import time
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
-from claims_lab import CONTROL, give_up, say, start, team
-from shim import Channel
+from claims_lab import CONTROL, give_up, start
+from names_lab import answers, boot_with_card, demand_answers, fast_team, for_each, give_disks, names
 
-channel = Channel(20_000_000)
-channel.groups(range(3))
-node, *_ = nodes = team(3, radio=channel, rate_bps=20_000_000)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o "size=$1" disk "$0"; cp -a "$0.new"/. "$0"'
-for each in nodes:
-    size = "200m" if each is node and "--teammates" in sys.argv else "12m"
-    subprocess.run(["sh", "-ec", script, each.dir, size], check=True)
-    lab.mounts.append(each.dir)
-CARD = {"block/mmcblk0/removable": "0", "block/mmcblk0/device/cid": "035344534333324780b95c4e2101389d"}
-machine = lab.on_machine({}, CARD)
+_, nodes = fast_team(3)
+node = nodes[0]
+give_disks("200m" if "--teammates" in sys.argv else "12m", node)
+give_disks("12m", *nodes[1:])
+machine = boot_with_card()
 node.start(*machine)
 start(nodes[1:])
 
 
-async def for_each(items, call) -> set:
-    async def work(items) -> None:
-        for item in items:
-            await call(item, timeout=30)
-
-    items = iter(items)
-    ends = await asyncio.gather(*(work(items) for _ in range(100)), return_exceptions=True)
-    return {type(end).__name__ for end in ends if end}
-
-
-async def answers(rover: rille.AsyncClient, seconds: float) -> bool:
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        try:
-            await rover.my_tasks(timeout=10)
-            return True
-        except (rille.NodeDown, TimeoutError) as error:
-            say(str(error).split("rille.sock: ")[-1][:120])
-    return False
-
-
 async def main() -> None:
     rover = rille.AsyncClient(node.dir, patience=8)
-    ends = await for_each((f"d/{number}".ljust(242, "x") for number in range(20_000)), rover.claim)
+    ends = await for_each(names(20_000), rover.claim)
     if ends != {"DiskFull"}:
         give_up(f"the claims ended with {ends}")
     held = await rover.held()
     node.stop()
-    node.start(*machine if CONTROL else lab.on_machine({}, CARD))
+    node.start(*machine if CONTROL else boot_with_card())
     holds = await answers(rover, 50)
-    free = [os.statvfs(each.dir).f_bavail * 4 for each in nodes]
-    failed = [each.name for each in nodes if "a commit failed" in each.log()]
-    lab.verdict(
-        holds and not failed,
-        f"{len(held)} tasks; answers: {holds}; commits have failed on {failed}; free KiB: {free}",
-    )
+    demand_answers(nodes, len(held), holds)
 
 
 asyncio.run(main())

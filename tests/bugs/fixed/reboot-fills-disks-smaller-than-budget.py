@@ -7,34 +7,20 @@ n4 is switched off, and n0's computer reboots three times. Expected: no commit f
 """
 
 import asyncio
-import subprocess
 import sys
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
-from claims_lab import CONTROL, give_up, say, start, team
-from shim import Channel
+import lab
+from claims_lab import CONTROL, give_up, say, start
+from names_lab import boot_with_card, fast_team, give_disks, with_failed_commits
 
-channel = Channel(20_000_000)
-channel.groups(range(5))
-top = 'disk_budget = "1GiB"' * ("--no-budget" not in sys.argv)
-node, *others = nodes = team(5, radio=channel, rate_bps=20_000_000, top=top)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o size=12m disk "$0"; cp -a "$0.new"/. "$0"'
-for each in nodes:
-    subprocess.run(["sh", "-ec", script, each.dir], check=True)
-    lab.mounts.append(each.dir)
-CARD = {"block/mmcblk0/removable": "0", "block/mmcblk0/device/cid": "035344534333324780b95c4e2101389d"}
-machine = lab.on_machine({}, CARD)
+_, nodes = fast_team(5, top='disk_budget = "1GiB"' * ("--no-budget" not in sys.argv))
+node, *others = nodes
+give_disks("12m", *nodes)
+machine = boot_with_card()
 node.start(*machine)
 start(others)
-
-
-def failed() -> list[str]:
-    return [each.name for each in nodes if "a commit failed" in each.log()]
 
 
 async def main() -> None:
@@ -45,21 +31,22 @@ async def main() -> None:
             await rover.claim(f"d/{number}".ljust(242, "x"), timeout=30)
 
     await asyncio.gather(*(work() for _ in range(100)))
-    if failed():
+    if with_failed_commits(nodes):
         give_up("a commit has failed already")
     others[-1].stop()
     error = None
     for boots in range(1, 4):
         node.stop()
-        node.start(*machine if CONTROL else lab.on_machine({}, CARD))
+        node.start(*machine if CONTROL else boot_with_card())
         try:
             say(boots, len(await rover.my_tasks(timeout=60)), "tasks")
         except (rille.NodeDown, TimeoutError) as it:
             error = str(it).split("rille.sock: ")[-1]
-        if error or failed():
+        if error or with_failed_commits(nodes):
             break
     lab.verdict(
-        not error and not failed(), f"after {boots} starts: {error}; commits have failed on {failed()}"
+        not error and not with_failed_commits(nodes),
+        f"after {boots} starts: {error}; commits have failed on {with_failed_commits(nodes)}",
     )
 
 

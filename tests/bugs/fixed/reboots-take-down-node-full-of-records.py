@@ -9,55 +9,24 @@ Expected: no commit fails, and `my_tasks` answers.
 import asyncio
 import contextlib
 import os
-import subprocess
-import time
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
-from claims_lab import CONTROL, give_up, say, start, team
-from shim import Channel
+import lab
+from claims_lab import CONTROL, give_up, say, start
+from names_lab import answers, boot_with_card, demand_answers, fast_team, for_each, give_disks, names
 
-channel = Channel(20_000_000)
-channel.groups(range(3))
-node, *_ = nodes = team(3, radio=channel, rate_bps=20_000_000)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o "size=$1" disk "$0"; cp -a "$0.new"/. "$0"'
-for each in nodes:
-    subprocess.run(["sh", "-ec", script, each.dir, "12m"], check=True)
-    lab.mounts.append(each.dir)
-CARD = {"block/mmcblk0/removable": "0", "block/mmcblk0/device/cid": "035344534333324780b95c4e2101389d"}
-machine = lab.on_machine({}, CARD)
+_, nodes = fast_team(3)
+node = nodes[0]
+give_disks("12m", *nodes)
+machine = boot_with_card()
 node.start(*machine)
 start(nodes[1:])
 
 
-async def for_each(items, call) -> set:
-    async def work(items) -> None:
-        for item in items:
-            await call(item, timeout=30)
-
-    items = iter(items)
-    ends = await asyncio.gather(*(work(items) for _ in range(100)), return_exceptions=True)
-    return {type(end).__name__ for end in ends if end}
-
-
-async def answers(rover: rille.AsyncClient, seconds: float) -> bool:
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        try:
-            await rover.my_tasks(timeout=10)
-            return True
-        except (rille.NodeDown, TimeoutError) as error:
-            say(str(error).split("rille.sock: ")[-1][:120])
-    return False
-
-
 async def main() -> None:
     rover = rille.AsyncClient(node.dir, patience=8)
-    if ends := await for_each((f"d/{number}".ljust(20, "x") for number in range(1000)), rover.claim):
+    if ends := await for_each(names(1000, 20), rover.claim):
         give_up(f"the claims ended with {ends}")
     held = await rover.held()
     node.ask("team", "change", "--add", "absent", "--role", "member", "--into", lab.FOLDER)
@@ -67,16 +36,11 @@ async def main() -> None:
             await asyncio.sleep(0.005)
     for boots in range(1, 26):
         node.stop()
-        node.start(*machine if CONTROL else lab.on_machine({}, CARD))
+        node.start(*machine if CONTROL else boot_with_card())
         if not (holds := await answers(rover, 25)):
             break
     say(f"{boots} starts")
-    free = [os.statvfs(each.dir).f_bavail * 4 for each in nodes]
-    failed = [each.name for each in nodes if "a commit failed" in each.log()]
-    lab.verdict(
-        holds and not failed,
-        f"{len(held)} tasks; answers: {holds}; commits have failed on {failed}; free KiB: {free}",
-    )
+    demand_answers(nodes, len(held), holds)
 
 
 asyncio.run(main())

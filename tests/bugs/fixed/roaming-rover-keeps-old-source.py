@@ -9,54 +9,15 @@ sends a copy from the right address too, but the wrong one comes first, and the 
 """
 
 import os
-import struct
 import sys
-import threading
 import time
 
-import rille
-
 import lab
-from hosts_lab import Host, cable, team
+from roaming_lab import Pair, internet
 
-IDLE, DROP = "--idle" in sys.argv, "--idle" in sys.argv or "--drop" in sys.argv
-base, net, router, rover = Host(), Host(), Host(), Host()
-cable(base, "eth0", net, "base"), cable(rover, "lte0", net, "cell")
-cable(router, "wan", net, "home"), cable(rover, "wlan0", router, "lan")
-base.run("ip addr add 10.9.0.1/24 dev eth0; ip route add default via 10.9.0.254")
-FORWARD = "echo 1 > /proc/sys/net/ipv4/ip_forward"
-net.run(
-    f"{FORWARD}; ip addr add 10.9.0.254/24 dev base; ip addr add 10.8.0.254/24 dev cell; ip addr add 10.7.0.254/24 dev home"
-)
-router.run(f"""{FORWARD}; ip addr add 10.7.0.1/24 dev wan; ip addr add 192.168.1.1/24 dev lan; ip route add default via 10.7.0.254
-echo {int(DROP)} | tee /proc/sys/net/ipv4/conf/*/rp_filter
-nft 'add table ip nat; add chain ip nat out {{ type nat hook postrouting priority 100; }}; add rule ip nat out oifname wan masquerade'""")
-rover.run("ip addr add 10.8.0.2/24 dev lte0; ip route add default via 10.8.0.254 metric 700")
-# The modem is behind the carrier's NAT, so nothing leads to its address from outside.
-net.run("ip rule add iif home to 10.8.0.0/24 blackhole")
-net.run(
-    "nft 'add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; }; add rule ip nat out iifname cell masquerade'"
-)
-
-nodes = team(2, "--addresses", "10.9.0.1,")
-for node, host in zip(nodes, (base, rover)):
-    file = node.dir / "team.toml"
-    if IDLE:
-        file.write_text(file.read_text().replace("mtu = 1500", "mtu = 1500\nshared = false"))
-    node.start(*host.enter)
-clients, delays = [rille.Client(node.dir) for node in nodes], [{}, {}]
-lab.need(lambda: clients[0].status().peers[0].radios, 20, "the nodes do not meet")
-
-
-def follow(me: int) -> None:
-    for event in clients[me].subscribe("warning"):
-        if isinstance(event, rille.Record) and event.id.origin != nodes[me].name:
-            written = struct.unpack("d", event.payload)[0]
-            delays[1 - me][written] = time.monotonic() - written
-
-
-for me in 0, 1:
-    threading.Thread(target=follow, args=(me,), daemon=True).start()
+IDLE = "--idle" in sys.argv
+base, net, rover = internet(drops_foreign_sources=IDLE or "--drop" in sys.argv, has_carrier_nat=True)
+pair = Pair(base, rover, "10.9.0.1,", is_shared=not IDLE)
 time.sleep(16 if IDLE else 4)
 rover.run(
     "ip addr add 192.168.1.2/24 dev wlan0; ip route add default via 192.168.1.1 metric 600"
@@ -64,20 +25,10 @@ rover.run(
 )
 if "--lte-dies" in sys.argv:
     net.run("ip link set cell down")
-moved, written = time.monotonic(), [[], []]
+moved = time.monotonic()
 time.sleep(float(os.environ.get("W", 1)))
 for _ in range(int(os.environ.get("N", 100))):
-    for me in (0,) if IDLE else (0, 1):
-        written[me].append(time.monotonic())
-        clients[me].write("warning", "", struct.pack("d", written[me][-1]))
+    pair.warn(*(0,) if IDLE else (0, 1))
     time.sleep(0.25)
 time.sleep(1)
-bad = [[at - moved for at in written[me] if delays[me].get(at, 9) > 0.5] for me in (0, 1)]
-lab.verdict(
-    len(bad[0] + bad[1]) <= 1,
-    "; ".join(
-        f"of the {name}'s {len(written[me])} warnings {len(written[me]) - len(delays[me])} never come and {len(bad[me])} are not in time, "
-        f"the last {max(bad[me], default=0):.1f} s after the move"
-        for me, name in enumerate(("base", "rover"))
-    ),
-)
+lab.verdict(len(pair.late(moved, 0, 1)) <= 1, pair.describe(moved))

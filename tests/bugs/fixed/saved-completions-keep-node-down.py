@@ -8,26 +8,18 @@ Expected: `my_tasks` answers afterwards, at the latest after a restart of the no
 """
 
 import asyncio
-import subprocess
 import sys
-import time
-
-import lab
-
-lab.own_mounts()
 
 import rille
 
-from claims_lab import CONTROL, give_up, say, start, team
-from shim import Channel
+import lab
+from claims_lab import CONTROL, give_up, say, start
+from names_lab import answers, fast_team, give_disks
 
 AWAY = "--in-range" not in sys.argv
-channel = Channel(20_000_000)
-channel.groups(range(3))
-node, *_ = nodes = team(3, radio=channel, rate_bps=20_000_000)
-script = 'mv "$0" "$0.new"; mkdir "$0"; mount -t tmpfs -o "size=$1" disk "$0"; cp -a "$0.new"/. "$0"'
-subprocess.run(["sh", "-ec", script, node.dir, "64m" if CONTROL else "12m"], check=True)
-lab.mounts.append(node.dir)
+channel, nodes = fast_team(3)
+node = nodes[0]
+give_disks("64m" if CONTROL else "12m", node)
 start(nodes)
 
 
@@ -40,17 +32,6 @@ async def for_each(call) -> None:
                 give_up(f"{task} was refused")
 
     await asyncio.gather(*(work() for _ in range(100)))
-
-
-async def answers(rover: rille.AsyncClient, seconds: float) -> bool:
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        try:
-            await rover.my_tasks(timeout=10)
-            return True
-        except (rille.NodeDown, TimeoutError) as error:
-            say(str(error).split("rille.sock: ")[-1][:120])
-    return False
 
 
 async def main() -> None:
