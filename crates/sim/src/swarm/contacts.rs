@@ -111,7 +111,8 @@ impl Draw {
         self.set("every", time(every.max(0.002)));
         self.set("arrivals", "\"poisson\"");
         self.set("from", time(from));
-        self.set("until", time(until));
+        // Times are written in whole milliseconds, and a window may not be empty.
+        self.set("until", time(until.max(from + 0.001)));
     }
 
     /// A few keys that everybody writes now and then. Those of the map are tiles, which travel as deltas.
