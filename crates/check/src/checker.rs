@@ -18,6 +18,7 @@ use crate::promises::p4_last_write::{Answer, LastWrites};
 use crate::promises::p4_latest::{Latest, Read};
 use crate::promises::p6_deadline::Deadline;
 use crate::promises::p7_claims::Claims;
+use crate::promises::p7_held::Lists;
 use crate::promises::retention::Archives;
 use crate::promises::starvation::Starvation;
 use crate::promises::wants::Wants;
@@ -57,6 +58,7 @@ pub struct Checker {
     wants: Wants,
     deadline: Deadline,
     claims: Claims,
+    lists: Lists,
     refusals: Refusals,
     rates: Rates,
     shares: Shares,
@@ -89,6 +91,7 @@ impl Checker {
             last_writes: LastWrites::default(),
             deadline: Deadline::default(),
             claims: Claims::default(),
+            lists: Lists::default(),
             refusals: Refusals::default(),
             rates: Rates::default(),
             shares: Shares::new(&facts),
@@ -239,6 +242,13 @@ impl Checker {
                 }
             }
             Observation::ClaimCutOff { call } => self.claims.cut_off(at, call),
+            Observation::Held(node, tasks) => {
+                let (known, violations) = ((&self.facts, &self.claims), &mut self.violations);
+                match tasks {
+                    Some(tasks) => self.lists.given(known, violations, (at, node), &tasks),
+                    None => self.lists.refused(known, violations, (at, node), self.refusals.is_misled(node)),
+                }
+            }
             Observation::Node(node, change) => self.node_changed(at, node, change),
             Observation::TeamGrew(node, size) => self.facts.world.growths.push((at, node, size)),
             Observation::Keepers(node, keepers) => self.facts.world.keepers.heard(at, node, keepers),
@@ -357,6 +367,7 @@ impl Checker {
         }
     }
 
+    #[track_caller]
     fn object_to_call(&mut self, promise: Promise, at: Time, call: &Call, objection: &str) {
         self.violations.add(promise, at, call.origin, || {
             format!("{}: {objection}", self.facts.describe_call(call.origin, call.kind, call.write.called))
@@ -516,6 +527,8 @@ impl Checker {
             self.facts.history.power_off(node);
             self.last_writes.power_off(&self.facts, node);
             self.claims.cut_off_all(at, node);
+            self.lists.end_refusal(&self.facts, &mut self.violations, at, node);
+            self.breaks.power_off(node);
             self.refusals.power_off(&self.facts, at, node);
         }
         match change {
@@ -545,6 +558,7 @@ impl Checker {
         history.conditions.disk_fault(setup, world, at, node, fault);
         history.lose_disk(node);
         self.skips.lose_disk(node);
+        self.refusals.disk_fault(node, fault);
         self.breaks.disk_fault(&self.facts, node, fault);
         self.last_writes.disk_fault(node);
     }
@@ -598,6 +612,9 @@ impl Checker {
             for call in std::mem::take(&mut self.facts.history.open).values() {
                 self.object_to_call(Promise::Service, end, call, "it was never answered");
             }
+        }
+        for node in self.facts.setup.team.everyone().iter() {
+            self.lists.end_refusal(&self.facts, &mut self.violations, end, node);
         }
         let wants = self.wants.finish(&self.facts, &mut self.violations, end);
         let Self { facts, mut violations, deadline, claims, shares, air, usage, bytes, .. } = self;

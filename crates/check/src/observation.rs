@@ -201,6 +201,8 @@ pub enum Observation {
         /// The call.
         call: u64,
     },
+    /// A node was asked for `held`, and gave these tasks at once, or said that it is catching up.
+    Held(NodeId, Option<Vec<String>>),
     /// Something happened to a node.
     Node(NodeId, NodeChange),
     /// A node has heard of newcomers, and lists this many nodes from now on. At first it lists the founders, itself, and

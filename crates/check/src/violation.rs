@@ -1,14 +1,16 @@
 //! Broken promises, with their evidence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::panic::Location;
 
 use rille_types::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Setup;
 
-/// One bug can break a promise a million times. This many entries show it; the rest are only counted.
+/// One bug can break a promise a million times. This many entries show it; the rest are only counted,
+/// but for the first of each rule, so that one bug does not hide another.
 const LISTED_PER_PROMISE: usize = 25;
 
 /// What was broken.
@@ -75,6 +77,8 @@ pub(crate) struct Violations {
     names: Vec<String>,
     pub listed: Vec<Violation>,
     pub counts: BTreeMap<Promise, u64>,
+    /// The rules that have objected.
+    rules: BTreeSet<&'static Location<'static>>,
 }
 
 impl Violations {
@@ -84,14 +88,17 @@ impl Violations {
             names: setup.team.nodes.clone(),
             listed: Vec::new(),
             counts: BTreeMap::new(),
+            rules: BTreeSet::new(),
         }
     }
 
+    #[track_caller]
     pub fn add(&mut self, promise: Promise, at: Time, node: NodeId, evidence: impl FnOnce() -> String) {
         self.add_many(promise, at, node, 1, evidence);
     }
 
     /// Adds `count` violations of one kind, with the evidence of the first.
+    #[track_caller]
     pub fn add_many(
         &mut self,
         promise: Promise,
@@ -101,7 +108,8 @@ impl Violations {
         evidence: impl FnOnce() -> String,
     ) {
         *self.counts.entry(promise).or_default() += count;
-        if self.listed.iter().filter(|listed| listed.promise == promise).count() < LISTED_PER_PROMISE {
+        let listed = self.listed.iter().filter(|listed| listed.promise == promise).count();
+        if self.rules.insert(Location::caller()) || listed < LISTED_PER_PROMISE {
             let node = self.names[node.index()].clone();
             let at_s = seconds(at);
             self.listed.push(Violation { promise, seed: self.seed, at_s, node, count, evidence: evidence() });

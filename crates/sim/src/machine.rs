@@ -60,8 +60,8 @@ pub struct Machine {
     pub team: Arc<Team>,
     /// The revision that it runs that team under.
     pub revision: u32,
-    /// Whether the scenario has any.
-    has_revisions: bool,
+    /// When the scenario's operators ask for revisions.
+    revisions: Vec<Time>,
     /// The scenario's team, whose `to` holds from the first revision on.
     revised_team: Arc<Team>,
     /// The scenario's nodes, by which the operator knows that a roster lacks none.
@@ -85,7 +85,7 @@ pub struct Machine {
     keepers: Option<NodeSet>,
     /// Whether a fault may have given it a first log for a second time.
     may_reuse_first_log: bool,
-    /// Whether the node asserts its invariants after every step.
+    /// Whether the node asserts its invariants after every step, and is asked for its tasks then.
     pub checks_invariants: bool,
     tuning: Tuning,
     /// When it next has something to do.
@@ -100,10 +100,12 @@ impl Machine {
             me,
             team: scenario.first_team(me),
             revision: 0,
-            has_revisions: scenario
+            revisions: scenario
                 .faults
                 .iter()
-                .any(|it| matches!(it.kind, FaultKind::Trouble(Trouble::Revise | Trouble::Replace(_)))),
+                .filter(|it| matches!(it.kind, FaultKind::Trouble(Trouble::Revise | Trouble::Replace(_))))
+                .map(|it| it.at)
+                .collect(),
             revised_team: scenario.team.clone(),
             machines: scenario.nodes.len(),
             first_key: scenario.key(),
@@ -271,7 +273,8 @@ impl Machine {
             may_be_full,
             may_fail_reads,
             is_cramped,
-            may_lack_revision: self.has_had_disk_fault || self.has_revisions,
+            may_lack_revision: self.revisions.iter().filter(|at| **at <= now).count()
+                > self.revision as usize,
             recorder,
         };
         let mut application_due = self.application.poll_at();
@@ -304,6 +307,9 @@ impl Machine {
             if !cx.node.take_input() {
                 break;
             }
+        }
+        if self.checks_invariants {
+            self.application.list_tasks(&mut cx);
         }
         if (has_saved_growth || process.commit.is_none())
             && let Some(newcomers) = process.node.outgrown_by()

@@ -21,6 +21,7 @@ pub mod p4_prefixes;
 pub mod p5_expiry;
 pub mod p6_deadline;
 pub mod p7_claims;
+pub mod p7_held;
 mod pruning;
 pub mod retention;
 pub mod starvation;

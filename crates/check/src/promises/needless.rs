@@ -23,7 +23,7 @@ const LEAST_LIFE: f64 = 0.99;
 /// It adds this part of the time that a write has waited in its client, whose clock may have been slewed.
 const WAIT_DIVISOR: u32 = 8;
 /// Time enough for a team that is together to decide a claim, although a lost disk costs it up to 10 s.
-const CLAIM_TIME: Duration = Duration::from_secs(20);
+pub(super) const CLAIM_TIME: Duration = Duration::from_secs(20);
 /// Time enough for it to acknowledge and prune a record.
 const PRUNING_TIME: Duration = Duration::from_secs(10);
 /// Time enough for a newcomer to save that it has caught up with every type. Until then a restart makes it begin again.
@@ -39,10 +39,12 @@ const RECORD_OVERHEAD_BYTES: u64 = 64;
 pub struct Refusals {
     /// For each type that a running node refuses to read, since when.
     catching_up: BTreeMap<(NodeId, TypeId), Time>,
-    /// When each node first read each type without refusing. A newcomer catches up until then.
+    /// When each node first read each type without refusing, since its last disk fault. It may catch up until then.
     answered: BTreeMap<(NodeId, TypeId), Time>,
     /// The nodes that a client has given cause to think that they are behind.
     misled: NodeSet,
+    /// The nodes with such a cause or a disk fault that need not show at once.
+    may_notice_later: NodeSet,
     /// When a bulk `all` record was last handed over, if it was older than [`PRUNING_TIME`] by then.
     backlog_moved: Time,
     /// Adding up the records is slow, so refusals for room are judged only now and then.
@@ -82,16 +84,12 @@ pub fn expired(facts: &Facts, violations: &mut Violations, at: Time, entry: &Ent
 /// Objects to the calls about tasks that stayed open while the whole team was together.
 pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], end: Time) {
     let (team, limit) = (facts.setup.team.everyone(), facts.allow(CLAIM_TIME));
-    let together = |node| facts.world.spans(end, |moment| is_together(facts, moment, node));
-    let spans: Vec<_> = team.iter().map(|node| facts.setup.spells.with_room(team, together(node))).collect();
+    let spans: Vec<_> = team.iter().map(|node| spans_together(facts, node, end)).collect();
     // One that is never answered breaks P7.
     for call in calls.iter().filter(|call| call.ended != Time::NEVER) {
-        // A newcomer has no team until that has added it.
-        let is_founder = call.node.index() < facts.setup.team.founders().len();
-        let asked =
-            if is_founder { call.called } else { call.called.max(facts.world.first_listed(call.node)) };
-        let mut overlaps =
-            spans[call.node.index()].iter().map(|&(from, until)| (from.max(asked), until.min(call.ended)));
+        let mut overlaps = spans[call.node.index()]
+            .iter()
+            .map(|&(from, until)| (from.max(call.called), until.min(call.ended)));
         if let Some((from, until)) = overlaps.find(|&(from, until)| until > from + limit) {
             violations.add(Promise::Service, until, call.node, || {
                 let (request, from) = (&call.request, seconds(from));
@@ -99,6 +97,23 @@ pub fn slow_claims(facts: &Facts, violations: &mut Violations, calls: &[Call], e
             });
         }
     }
+}
+
+/// The stretches before `end` in which the team [is together](is_together) with `node`, and its disks have room.
+pub(super) fn spans_together(facts: &Facts, node: NodeId, end: Time) -> Vec<(Time, Time)> {
+    // A newcomer has no team until that has added it.
+    let is_founder = node.index() < facts.setup.team.founders().len();
+    let joined = if is_founder { Time::ZERO } else { facts.world.first_listed(node) };
+    let spans = facts.world.spans(end, |moment| is_together(facts, moment, node));
+    let spans = facts.setup.spells.with_room(facts.setup.team.everyone(), spans).into_iter();
+    spans.filter(|(_, until)| *until > joined).map(|(from, until)| (from.max(joined), until)).collect()
+}
+
+/// Whether no teammate can have news of a lost disk any more at `at`: all have been together since the last disk fault.
+pub(super) fn knows_lost_disks(facts: &Facts, node: NodeId, at: Time) -> bool {
+    let since = facts.world.losses.last().map_or(Time::ZERO, |loss| loss.at);
+    let is_long = |&(from, until): &(Time, Time)| until > from.max(since) + facts.allow(CLAIM_TIME);
+    facts.setup.cast.guests.is_empty() && spans_together(facts, node, at).iter().any(is_long)
 }
 
 /// Whether all but the guests and the retired are awake and each other's neighbours on the first radio, with `node` among them.
@@ -121,12 +136,21 @@ impl Refusals {
         (node, kind): (NodeId, TypeId),
         for_floors: bool,
     ) {
-        let is_new =
-            node.index() >= facts.setup.team.founders().len() && !self.answered.contains_key(&(node, kind));
-        if facts.history.life(node) == 0 && !self.misled.contains(node) && !is_new {
-            violations.add(Promise::Service, at, node, || {
-                format!("is catching up on {}, though its disk is intact", facts.def(kind).name)
-            });
+        let has_had_cause = facts.history.life(node) > 0 || self.misled.contains(node);
+        let is_new = node.index() >= facts.setup.team.founders().len();
+        let has_answered = self.answered.contains_key(&(node, kind));
+        let name = &facts.def(kind).name;
+        if !has_had_cause && (!is_new || has_answered) {
+            let evidence = || format!("is catching up on {name}, though its disk is intact");
+            violations.add(Promise::Service, at, node, evidence);
+        } else if has_answered
+            && !for_floors
+            && !self.may_notice_later.contains(node)
+            && knows_lost_disks(facts, node, at)
+        {
+            let evidence =
+                || format!("is catching up on {name} again, though the team has met since its fault");
+            violations.add(Promise::Service, at, node, evidence);
         } else if for_floors {
             self.caught_up(at, node, kind);
         } else {
@@ -136,6 +160,18 @@ impl Refusals {
 
     pub fn misled(&mut self, node: NodeId) {
         self.misled.insert(node);
+        self.may_notice_later.insert(node);
+    }
+
+    pub fn is_misled(&self, node: NodeId) -> bool {
+        self.misled.contains(node)
+    }
+
+    pub fn disk_fault(&mut self, node: NodeId, fault: NodeChange) {
+        self.answered.retain(|(other, _), _| *other != node);
+        if !matches!(fault, NodeChange::Wipe | NodeChange::Restore(_)) {
+            self.may_notice_later.insert(node);
+        }
     }
 
     pub fn caught_up(&mut self, at: Time, node: NodeId, kind: TypeId) {

@@ -68,11 +68,13 @@ pub fn demand_held(facts: &Facts, violations: &mut Violations, at: Time, id: Rec
 pub fn may_hold_value(facts: &Facts, latest: &Latest, entry: &Entry, nodes: NodeSet) -> bool {
     let world = &facts.world;
     let may_hold = |node| {
-        !(world.now().awake & facts.setup.cast.readers).contains(node) || latest.has_seen(facts, node, entry)
+        !(world.now().awake & facts.setup.cast.readers).contains(node)
+            || world.last_loss(node).is_some()
+            || latest.has_seen(facts, node, entry)
     };
     facts.setup.applications_may_lag
         || facts.expiry(entry.kind).is_some()
-        || !world.losses.is_empty()
+        || world.last_loss(entry.origin).is_some()
         || (nodes - NodeSet::of(entry.origin)).iter().any(may_hold)
 }
 

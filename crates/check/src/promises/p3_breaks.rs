@@ -2,15 +2,19 @@
 //! after later ones is marked as late.
 //!
 //! That holds after any number of faults. A stream that has had one, which its origin has noticed, gets no record as late that is not.
-//! Both marks say that the order is unknown, which is true after any fault: the next may be one that the origin has missed.
+//! Both marks say that the order is unknown. After any fault that may be true until the origin has heard of its other disks.
 
-use rille_types::{NodeId, NodeSet, Policy, Time};
+use rille_types::{BootId, NodeId, NodeSet, Policy, Time};
 use rustc_hash::FxHashMap;
 
+use super::needless::knows_lost_disks;
 use crate::facts::Facts;
 use crate::history::Entry;
 use crate::violation::Violations;
 use crate::{NodeChange, Promise, RecordId};
+
+/// A time-sensitive record names this many earlier boots of its stream.
+const NAMED_BOOTS: usize = 5;
 
 /// How far one application has come among the lives of one origin's disk, in one stream.
 #[derive(Clone, Copy, Default)]
@@ -19,6 +23,8 @@ struct Reader {
     read: u32,
     /// The latest of which it has ever had a record or a gap.
     reached: u32,
+    /// The boot of the last record, if that came without a mark, and the subscription has stayed open since.
+    unmarked: Option<BootId>,
 }
 
 #[derive(Default)]
@@ -48,7 +54,15 @@ impl Breaks {
 
     /// `node`'s application goes on from what its cursor has saved.
     pub fn rewind(&mut self, node: NodeId) {
-        self.readers.iter_mut().filter(|((of, _), _)| *of == node).for_each(|(_, reader)| reader.read = 0);
+        self.readers
+            .iter_mut()
+            .filter(|((of, _), _)| *of == node)
+            .for_each(|(_, reader)| (reader.read, reader.unmarked) = (0, None));
+    }
+
+    /// Its next boot may know less of the boots that the token names.
+    pub fn power_off(&mut self, node: NodeId) {
+        self.readers.iter_mut().filter(|((of, _), _)| *of == node).for_each(|(_, it)| it.unmarked = None);
     }
 
     pub fn gap(&mut self, facts: &Facts, node: NodeId, place: RecordId) {
@@ -57,7 +71,7 @@ impl Breaks {
         let life =
             stream.run_of(place.boot).map_or(facts.history.life(place.origin), |run| stream.runs[run].life);
         let reader = self.readers.entry((node, index)).or_default();
-        reader.reached = reader.reached.max(life);
+        (reader.reached, reader.unmarked) = (reader.reached.max(life), None);
     }
 
     pub fn delivered(
@@ -75,8 +89,13 @@ impl Breaks {
         };
         let Some(faults) = self.faults.get(&id.origin) else {
             // A false alarm is a break too.
-            let may_be_alarmed = facts.history.has_epochs() || self.misled.contains(id.origin);
-            if is_after_break && !may_be_alarmed || is_late && !is_after_break {
+            let may_be_alarmed = self.misled.contains(id.origin);
+            // Its own fault can take the boots that link a time-sensitive record to the reader's token.
+            let may_lack_chain = is_late
+                && facts.expiry(id.kind).is_some()
+                && facts.history.life(node) > 0
+                && entry.run >= NAMED_BOOTS;
+            if is_after_break && !may_be_alarmed && !may_lack_chain || is_late && !is_after_break {
                 object("with the mark of a disk fault that has not been");
             }
             return;
@@ -97,7 +116,12 @@ impl Breaks {
             object("from a new disk, and was not told of the break");
         } else if is_plain && is_late && !is_after_break && life >= reader.reached && !is_undated() {
             object("as late, though it has had nothing later");
+        } else if (is_late || is_after_break) && reader.unmarked == Some(id.boot) {
+            object("with a mark, straight after a record of the same boot that had none");
+        } else if is_late && is_after_break && knows_lost_disks(facts, node, entry.write.called) {
+            object("in unknown order, though the team had been together since the last disk fault");
         }
-        *reader = Reader { read: reader.read.max(life), reached: reader.reached.max(life) };
+        let unmarked = (!is_late && !is_after_break).then_some(id.boot);
+        *reader = Reader { read: reader.read.max(life), reached: reader.reached.max(life), unmarked };
     }
 }

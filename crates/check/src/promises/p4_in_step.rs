@@ -32,8 +32,9 @@ pub fn read(
             continue;
         }
         let knew = |&peer: &NodeId| {
-            deletions.known_since(facts, peer, slot, *version).is_some_and(|known| known < since)
-                && world.last_loss(peer).is_none()
+            let known = deletions.known_since(facts, peer, slot, *version);
+            known.is_some_and(|known| known < since)
+                && world.last_loss(peer) < known
                 && world
                     .during(since, at)
                     .iter()

@@ -363,6 +363,26 @@ impl Claims {
         held.iter().filter(is_kept).map(|(title, _)| title)
     }
 
+    /// The tasks that `node` holds for certain.
+    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = &String> {
+        let held = self.tasks.iter().filter(move |(_, task)| task.holder.is_some_and(|it| it.node == node));
+        held.map(|(title, _)| title)
+    }
+
+    /// Whether `node` may have won a task, and has not been told since that it has ended it. It may not know of a revocation.
+    pub fn may_list(&self, facts: &Facts, node: NodeId, title: &str) -> bool {
+        let own_calls = self.calls_of(title).filter(|call| call.node == node);
+        let endings = own_calls.clone().filter(|call| call.gives_up() && call.outcome.is_some());
+        let ended = endings.map(|call| call.called).max();
+        // A disk fault may lose a withdrawal.
+        let is_withdrawn = |claim: &Call| {
+            claim.outcome == Some(Outcome::GivenUp) && facts.world.last_loss(node) < Some(claim.called)
+        };
+        own_calls
+            .into_iter()
+            .any(|claim| claim.may_have_won() && Some(claim.ended) > ended && !is_withdrawn(claim))
+    }
+
     /// The claims but `claim` by which its node may have held a task since then.
     fn other_claims(&self, facts: &Facts, title: &str, claim: &Call) -> impl Iterator<Item = &Call> {
         let holds = self.possible_holds(facts, title, claim.node);

@@ -14,6 +14,7 @@ mod p4_latest;
 mod p5_expiry;
 mod p6_deadline;
 mod p7_claims;
+mod p7_held;
 mod pruning;
 mod report;
 mod retention;

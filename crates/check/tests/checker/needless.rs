@@ -65,6 +65,24 @@ fn catching_up_must_end_unless_it_is_for_floors() {
 }
 
 #[test]
+fn a_node_catches_up_again_only_while_a_teammate_may_have_news_of_its_lost_disk() {
+    let again = |at, has_fault| {
+        let mut story = Story::unsettled();
+        story.wipe(A);
+        story.read(A, TILE, false, &[]);
+        story.at(at);
+        if has_fault {
+            story.wipe(A);
+        }
+        story.observe(Observation::CatchingUp { node: A, kind: TILE, for_floors: false });
+        story
+    };
+    again(10.0, false).keeps_all();
+    again(30.0, true).keeps_all();
+    again(30.0, false).breaks(Promise::Service, "has met since its fault");
+}
+
+#[test]
 fn a_claim_may_be_slow_only_while_the_team_is_apart() {
     let granted_after = |reunion| {
         let mut story = Story::new();

@@ -1,4 +1,5 @@
 use rille_check::{Observation, Promise, Record};
+use rille_types::NodeId;
 
 use crate::story::*;
 
@@ -45,6 +46,44 @@ fn objects_to_needless_marks() {
     story.observe(Observation::AfterBreak(B, record.id));
     story.deliver(&record, &[B]);
     story.breaks(Promise::P3, "a disk fault that has not been");
+}
+
+fn deliver_in_doubt(story: &mut Story, record: &Record, node: NodeId) {
+    story.observe(Observation::AfterBreak(node, record.id));
+    story.observe(Observation::Late(node, record.id));
+    story.deliver(record, &[node]);
+}
+
+#[test]
+fn a_teammates_fault_excuses_no_mark() {
+    let (mut story, _) = across_a_fault();
+    let record = story.write(B, FINDING);
+    deliver_in_doubt(&mut story, &record, C);
+    story.breaks(Promise::P3, "a disk fault that has not been");
+}
+
+#[test]
+fn the_order_is_unknown_only_until_the_team_has_been_together() {
+    let doubted = |at| {
+        let (mut story, [_, second]) = across_a_fault();
+        deliver_in_doubt(&mut story, &second, C);
+        let third = story.at(at).write(A, FINDING);
+        deliver_in_doubt(&mut story, &third, C);
+        story
+    };
+    doubted(10.0).keeps_all();
+    doubted(30.0).breaks(Promise::P3, "in unknown order");
+}
+
+#[test]
+fn a_doubt_does_not_return_within_a_boot() {
+    let (mut story, [_, second]) = across_a_fault();
+    story.observe(Observation::AfterBreak(C, second.id));
+    story.deliver(&second, &[C]);
+    let [third, fourth] = [(); 2].map(|()| story.write(A, FINDING));
+    story.deliver(&third, &[C]);
+    deliver_in_doubt(&mut story, &fourth, C);
+    story.breaks(Promise::P3, "the same boot that had none");
 }
 
 #[test]

@@ -4,23 +4,23 @@ use rille_types::NodeId;
 
 use crate::story::*;
 
-fn claim() -> Request {
+pub fn claim() -> Request {
     Request::Claim("crater".to_owned())
 }
 
-fn release() -> Request {
+pub fn release() -> Request {
     Request::Release("crater".to_owned())
 }
 
 impl Story {
-    fn exchange(&mut self, node: NodeId, request: Request, outcome: Outcome) {
+    pub fn exchange(&mut self, node: NodeId, request: Request, outcome: Outcome) {
         let call = self.ask(node, request);
         self.answer(call, outcome);
     }
 }
 
 /// `a` has held the task since 1 s, with fencing number 5.
-fn held() -> Story {
+pub fn held() -> Story {
     let mut story = Story::new();
     story.at(1.0).exchange(A, claim(), Outcome::Granted { fence: 5 });
     story.at(2.0);

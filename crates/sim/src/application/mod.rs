@@ -53,7 +53,7 @@ pub struct Context<'a> {
     pub may_fail_reads: bool,
     /// The same for saying that it has no room to list values.
     pub is_cramped: bool,
-    /// The same for putting off a write that is past a limit, which a revision may have raised.
+    /// Whether an operator has asked for a revision that the node does not run on.
     pub may_lack_revision: bool,
     pub recorder: &'a mut Recorder,
 }
@@ -108,6 +108,11 @@ pub struct Application {
     pub mirror: Option<Mirror>,
     stranger: Stranger,
     pub tasks: TaskKeeper,
+    /// The last answer to `held` that the checker has been shown in this boot.
+    listed: Option<Option<Vec<String>>>,
+    has_had_disk_fault: bool,
+    /// Whether status has said that the node votes, since its last disk fault. That ends any doubt of its settings.
+    has_voted: bool,
     memory: Memory,
     subscriber: Subscriber,
     /// The open calls, with the checker's numbers for them.
@@ -147,6 +152,9 @@ impl Application {
             joiner: Joiner::default(),
             stranger: Stranger::default(),
             tasks: TaskKeeper::new(scenario, me),
+            listed: None,
+            has_had_disk_fault: false,
+            has_voted: false,
             subscriber: Subscriber::new(named_cursor, &token),
             memory: Memory::new(scenario.team.types.len(), token),
             open_writes: BTreeMap::new(),
@@ -212,6 +220,7 @@ impl Application {
         self.waits.disconnect();
         self.wants.disconnect();
         self.tasks.disconnected();
+        self.listed = None;
         self.gathered.clear();
         self.subscriber.disconnect();
         self.joiner.disconnect();
@@ -241,6 +250,7 @@ impl Application {
         if self.is_absent {
             return;
         }
+        (self.has_had_disk_fault, self.has_voted) = (true, false);
         self.memory = Memory::new(self.limited.len(), Token::default());
         self.subscriber.wipe();
         self.joiner = Joiner::default();
@@ -253,6 +263,7 @@ impl Application {
 
     /// The node's disk has lost some of what it had saved.
     pub fn disk_went_back(&mut self) {
+        (self.has_had_disk_fault, self.has_voted) = (true, false);
         self.subscriber.forget_acknowledgements();
         self.quirks.extend(self.mirror.take().map(|_| Quirk::Mirror));
     }
@@ -337,6 +348,7 @@ impl Application {
         if self.next_read <= cx.now {
             self.next_read = cx.now + LONGEST_GAP_BETWEEN_READS.mul_f64(self.rng.random());
             self.read(cx);
+            self.has_voted = self.has_voted || cx.node.status(cx.local).voting;
         }
         self.subscriber.readable |= self.wants.act(&self.memory, cx);
         self.subscriber.acknowledge(&self.memory, cx);
@@ -450,7 +462,8 @@ impl Application {
             Err(refusal) => refusal,
         };
         let kind = kind.index();
-        let may_lack_revision = cx.may_lack_revision || self.stranger.has_misled;
+        let has_sign_of_fault = self.has_had_disk_fault || self.stranger.has_misled;
+        let may_lack_revision = cx.may_lack_revision || has_sign_of_fault && !self.has_voted;
         let fair = match refusal {
             Refusal::TooLarge(_) if self.limited[kind] => Some(Path::WriteRefusedForSize),
             Refusal::CatchingUp(_) if may_lack_revision && (self.limited[kind] || cx.may_be_full) => {
@@ -555,6 +568,24 @@ impl Application {
         }
     }
 
+    /// Asks for `held`, and shows the checker each answer that is new, or follows one about a task.
+    pub fn list_tasks(&mut self, cx: &mut Context) {
+        if self.is_absent || self.only_subscribes {
+            return;
+        }
+        let tasks = match cx.node.held() {
+            Ok(tasks) => Some(tasks.into_iter().map(|it| it.task).collect()),
+            Err(Refusal::CatchingUp(_)) => None,
+            // The checker judges that answer to the other calls about tasks.
+            Err(Refusal::Retired) => return,
+            Err(refusal) => return cx.refused("`held`", &refusal),
+        };
+        if self.listed.as_ref() != Some(&tasks) {
+            self.listed = Some(tasks.clone());
+            cx.observe(Observation::Held(cx.me, tasks));
+        }
+    }
+
     fn answered(&mut self, id: CallId, outcome: Outcome, cx: &mut Context) {
         let Some((call, request)) = self.open_claims.remove(&id) else {
             return cx.fail(format!("answered the claim call {id:?}, which is not open"));
@@ -580,6 +611,7 @@ impl Application {
             _ => {}
         }
         self.tasks.answered(cx.now, &request, &outcome);
+        self.listed = None;
         cx.observe(Observation::ClaimAnswered { call, outcome });
     }
 }
