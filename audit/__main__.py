@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import functools
 import gc
 import multiprocessing
 import shutil
@@ -98,7 +99,9 @@ def parse() -> argparse.Namespace:
     for each in (run, record):
         each.add_argument("--bytes-a-second", type=int, default=2000, help="of images, from each node")
     for each in (run, check):
-        each.add_argument("--deadline", action="store_true", help="check P6 and waits too, on idle machines")
+        host = each.add_mutually_exclusive_group()
+        host.add_argument("--deadline", action="store_true", help="check P6 and waits too, on idle machines")
+        host.add_argument("--busy", action="store_true", help="judge no time, on overloaded machines")
     arguments = parser.parse_args()
     grpc_bridge.use_if_inherited()
     if getattr(arguments, "upgrade_from", None):
@@ -131,6 +134,9 @@ async def run(arguments: argparse.Namespace) -> int:
             arguments.rounds and list(dict.fromkeys(arguments.rounds)),
         )
     )
+    judge = functools.partial(
+        report.judge, [directory / "records"], _SAME_HOST_CLOCK_ERROR, arguments.deadline, arguments.busy
+    )
     task = asyncio.current_task()
     assert task
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
@@ -139,9 +145,7 @@ async def run(arguments: argparse.Namespace) -> int:
         progress, progressed = None, now()
         while True:
             await conductor.watch()
-            history, findings = report.judge(
-                [directory / "records"], _SAME_HOST_CLOCK_ERROR, arguments.deadline
-            )
+            history, findings = judge()
             if progress != (progress := len(history.all["delivery"])):
                 progressed = now()
             if not any(finding.pending for finding in findings) or now() - progressed > _STALL_SECONDS:
@@ -149,7 +153,7 @@ async def run(arguments: argparse.Namespace) -> int:
     finally:
         conductor.stop()
     conductor.inspect()
-    history, at_last = report.judge([directory / "records"], _SAME_HOST_CLOCK_ERROR, arguments.deadline)
+    history, at_last = judge()
     # What the stop has cut off is owed no end.
     findings = [each for each in findings if each.pending] + [each for each in at_last if not each.pending]
     report.show(history, findings)
@@ -214,7 +218,9 @@ def main() -> int:
         case "record":
             asyncio.run(record(arguments))
         case "check":
-            history, findings = report.judge(arguments.paths, arguments.clock_error, arguments.deadline)
+            history, findings = report.judge(
+                arguments.paths, arguments.clock_error, arguments.deadline, arguments.busy
+            )
             report.show(history, findings)
             return int(bool(findings))
         case _:

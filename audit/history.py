@@ -62,12 +62,14 @@ def answered(call: Event) -> float:
 class History:
     """Events in order of time. Each call holds its `answer`, and each answer what it `answers`."""
 
-    def __init__(self, events: Iterable[Event], clock_error: float = 0.002) -> None:
+    def __init__(self, events: Iterable[Event], clock_error: float = 0.002, *, is_busy: bool = False) -> None:
         # No promise depends on a relay's disk.
         events = (each for each in events if each["what"] != "disk" or each["node"] not in team.RELAYS)
         self.events = sorted(events, key=lambda event: event["t"])
         self.clock_error = clock_error
         """How far the clocks of two hosts may differ."""
+        self.is_busy = is_busy
+        """Whether any process may have been held up, so that nothing is due within a time."""
         self.counts: Counter[str] = Counter()
         """What the checks covered."""
         self.all: defaultdict[str, list[Event]] = defaultdict(list)

@@ -12,14 +12,16 @@ from .history import Finding, History
 _SHOWN = 8
 
 
-def judge(paths: list[Path], clock_error: float, deadline: bool) -> tuple[History, list[Finding]]:
+def judge(
+    paths: list[Path], clock_error: float, deadline: bool, is_busy: bool = False
+) -> tuple[History, list[Finding]]:
     # The collector would walk a million events again and again, and find nothing.
     gc.collect()
     gc.disable()
     files = [file for path in paths for file in (sorted(path.rglob("*.jsonl")) if path.is_dir() else [path])]
     events = [event for file in files for event in record.read(file)]
     offsets = clocks.align(events, clock_error).values()
-    history = History(events, clock_error)
+    history = History(events, clock_error, is_busy=is_busy)
     if offsets:
         history.counts["ms between the hosts' clocks, corrected"] = round(
             1000 * (max(offsets) - min(offsets))

@@ -12,6 +12,7 @@ from ..record import Event
 def check(history: History) -> Iterator[Finding]:
     """Each subscription is judged alone, since a token or a cursor may go back."""
     reached: defaultdict[object, dict[object, Write]] = defaultdict(dict)
+    last: dict[object, Event] = {}
     for event in history.events:
         if "subscriber" not in event:
             continue
@@ -23,14 +24,36 @@ def check(history: History) -> Iterator[Finding]:
         elif event["what"] == "delivery" and (write := history.writes.get(event["name"])):
             before = streams.get((write.kind, write.origin))
             yield from _judge(history, event, write, before)
+            place = event["source"], event["subscriber"], write.kind, write.origin
+            if before and _is_marked(event) and _is_in_known_order(history, last[place], event):
+                yield Finding(
+                    "break", f"{_where(event, write)} marked, straight after its boot's unmarked one"
+                )
+            last[place] = event
             # After a second fault, new records are marked as late too while the node cannot tell.
             if not event.get("is_late") or (before and before.called < write.called):
                 streams[write.kind, write.origin] = write
 
 
+def _is_marked(delivery: Event) -> bool:
+    return bool(delivery.get("is_late") or delivery.get("follows_break"))
+
+
+def _is_in_known_order(history: History, last: Event, delivery: Event) -> bool:
+    """No other disk's record lies between two of one boot. So only its reader's restart can bring a doubt."""
+    if last["id"][:3] != delivery["id"][:3] or _is_marked(last):
+        return False
+    node, since, until = delivery["node"], history.writes[last["name"]].called, delivery["t"]
+    boots = (each for each in history.all["boot"] if each["node"] == node and since < each["t"] < until)
+    return not any(boots) and not history.may_have_reopened(node, since, until)
+
+
+def _where(event: Event, write: Write) -> str:
+    return f"subscriber {event['subscriber']} of {event['node']} at {event['t']:.3f} got {write}"
+
+
 def _judge(history: History, event: Event, write: Write, before: Write | None) -> Iterator[Finding]:
-    where = f"subscriber {event['subscriber']} of {event['node']} at {event['t']:.3f} got {write}"
-    is_marked = event.get("is_late") or event.get("follows_break")
+    where, is_marked = _where(event, write), _is_marked(event)
     if is_marked:
         history.counts["late records" if event.get("is_late") else "records that follow a break"] += 1
     if is_marked and not history.may_be_behind(write.origin, event["t"]):
@@ -38,9 +61,6 @@ def _judge(history: History, event: Event, write: Write, before: Write | None) -
     if not before or team.policy(write.kind) != "all" or before.boot == write.boot:
         return
     faults = [each for each in history.all["disk"] if each["node"] == write.origin and each["t"] < event["t"]]
-    # After more than two, or one that goes unnoticed, a node can take the wrong disk for the later.
-    if len(faults) > 2 or any(each["action"] in ("clone", "silent-restore") for each in faults):
-        return
     if write.saved and history.lost_disk(write.origin, write.saved, before.called):
         if not event.get("is_late"):
             yield Finding("break", f"{where} after {before}, and not marked as late")
@@ -48,5 +68,6 @@ def _judge(history: History, event: Event, write: Write, before: Write | None) -
         actions = {each["action"] for each in faults if (before.saved or math.inf) < each["t"] < write.called}
         # Damage may spare a stream.
         is_last = any(stream[-1] is before for stream in history.streams)
-        if actions - ({"damage"} if is_last else set()):
+        # An origin cannot tell of a fault that it has not noticed.
+        if actions - {"clone", "silent-restore", *["damage"] * is_last}:
             yield Finding("break", f"{where} after {before}, and was not told of the break")

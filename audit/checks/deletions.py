@@ -102,7 +102,7 @@ def _reads(history: History) -> Iterator[Finding]:
             if value["version"] < max(versions, default=0):
                 write = history.writes.get(value["name"])
                 yield Finding("deletion", f"{node} at {call['t']:.3f} read the deleted {write}")
-        for peer in history.survivors if call["answer"]["in_step"] else []:
+        for peer in history.survivors if call["answer"]["in_step"] and not history.is_busy else []:
             old = [
                 version
                 for since, t, version in told[peer, call["key"]]

@@ -7,6 +7,10 @@ from collections.abc import Iterator
 from ..history import Finding, History, answered
 from ..record import Event
 
+_WITHOUT_MAJORITY = ("Saved", "GivenUp")
+_UNNOTICED = ("silent-restore", "damage")
+"""A node may start on these without knowing."""
+
 
 def check(history: History) -> Iterator[Finding]:
     last: defaultdict[str, dict[str, Event]] = defaultdict(dict)
@@ -58,13 +62,30 @@ def _follows(history: History, before: Event, call: Event) -> Iterator[Finding]:
         yield Finding("saved", f"{node}'s completion of {task} at {before['t']:.3f} was not carried out")
 
 
+def _may_have_forgotten(history: History, last: Event, listing: Event) -> bool:
+    """Whether a disk fault excuses a list. What a majority has answered, the node must learn again first."""
+    node, t = listing["node"], answered(listing)
+    faults = [each for each in history.all["disk"] if each["node"] == node and last["t"] <= each["t"] <= t]
+    if _outcome(last) in _WITHOUT_MAJORITY:
+        return bool(faults)
+    return listing["what"] == "held" and any(
+        not any(
+            each["node"] == node and fault["t"] < each["t"] and answered(each) < listing["t"]
+            for each in history.all["mine"]
+        )
+        for fault in faults
+        if fault["action"] in _UNNOTICED
+    )
+
+
 def _listing(history: History, call: Event) -> Iterator[Finding]:
     node, tasks, t = call["node"], call["answer"]["tasks"], answered(call)
     where = f"{node}'s {call['what']} tasks at {call['t']:.3f}"
     for task, last in call["after"].items():
         is_settled = answered(last) < call["t"] and t < last.get("until", math.inf)
-        if not is_settled or _outcome(last) is None or history.lost_disk(node, last["t"], t):
+        if not is_settled or _outcome(last) is None or _may_have_forgotten(history, last, call):
             continue
+        history.counts["lists of tasks checked across a disk fault"] += history.lost_disk(node, last["t"], t)
         history.counts[f"lists of tasks checked after {_outcome(last)}"] += 1
         if _outcome(last) != "Granted" and task in tasks:
             yield Finding("held", f"{where} list {task}, after {_outcome(last)} at {answered(last):.3f}")

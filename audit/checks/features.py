@@ -3,11 +3,11 @@
 from collections.abc import Iterator
 
 from .. import team
-from ..history import Finding, History
+from ..history import Finding, History, answered
 from ..record import Event
 
 _CALLING = 0.25
-"""Seconds that a busy host may take between noting a call and making it."""
+"""Seconds that a host may take between noting a call and making it."""
 
 
 def check(history: History) -> Iterator[Finding]:
@@ -47,12 +47,12 @@ def _commands(history: History) -> Iterator[Finding]:
             yield Finding("command", f"{where}, which nobody sent to it")
         elif order in replies:
             yield Finding("command", f"{where} again")
-        elif event["asked"] > call["t"] + min(call["timeout"], team.EXPIRY) + _slack(history, call):
+        elif event["asked"] > _made_by(history, call) + min(call["timeout"], team.EXPIRY):
             yield Finding("command", f"{where} after its deadline")
         elif call.get("answer", {}).get("error", "OutcomeUnknown") != "OutcomeUnknown":
             yield Finding("command", f"{where}, which was refused")
         replies[order] = event["reply"]
-    for withdrawal in history.all["withdrawal"]:
+    for withdrawal in [] if history.is_busy else history.all["withdrawal"]:
         if _is_unasked(history, call := calls[withdrawal["order"]], withdrawal["t"] + _CALLING):
             history.counts["commands withdrawn out of reach"] += 1
             if call["order"] in replies:
@@ -73,11 +73,13 @@ def _is_unasked(history: History, call: Event, until: float) -> bool:
     )
 
 
-def _slack(history: History, call: Event) -> float:
+def _made_by(history: History, call: Event) -> float:
     """A caller that is frozen just after it has noted a call makes it that much later."""
+    if history.is_busy:
+        return answered(call)
     pauses = (each for each in history.all["outage"] if each["node"] == call["node"])
     ends = (each["t"] for each in pauses if abs(each["since"] - call["t"]) < _CALLING)
-    return float(max(ends, default=call["t"]) - call["t"] + _CALLING)
+    return float(max(ends, default=call["t"]) + _CALLING)
 
 
 def _files(history: History) -> Iterator[Finding]:

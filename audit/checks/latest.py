@@ -240,11 +240,9 @@ def _highest(history: History, values: list[Event]) -> dict[str, int]:
 
 def _has_seen_lost_deletion(history: History, node: str, write: Write) -> bool:
     """Whether the node's client met a new disk with the floor of a higher deletion that no disk has kept."""
-    receipts = ((call, call.get("answer", {})) for call in history.all["delete"])
-    sightings = [*receipts, *((each, each) for each in history.all["deletion"])]
     higher = [
         (event, deletion["id"])
-        for event, deletion in sightings
+        for event, deletion in _deletions(history)
         if write.kind == team.NOTE
         and write.key in history.keys_under(event)
         and deletion.get("version", 0) > write.version
@@ -260,6 +258,20 @@ def _has_seen_lost_deletion(history: History, node: str, write: Write) -> bool:
         event["node"] == node and is_lost(deletion) and _outlasts_disk(history, node, event["t"])
         for event, deletion in higher
     )
+
+
+def _is_deleted(history: History, write: Write) -> bool:
+    """Whether a receipt or a subscription has told of a deletion that removes it."""
+    return write.kind == team.NOTE and any(
+        deletion.get("version", 0) >= write.version and write.key in history.keys_under(event)
+        for event, deletion in _deletions(history)
+    )
+
+
+def _deletions(history: History) -> list[tuple[Event, Event]]:
+    """Each call or event that tells of a deletion, and the part of it that has the id and the version."""
+    receipts = ((call, call.get("answer", {})) for call in history.all["delete"])
+    return [*receipts, *((each, each) for each in history.all["deletion"])]
 
 
 def _outlasts_disk(history: History, node: str, t: float) -> bool:
@@ -293,8 +305,8 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
             yield Finding("P4", f"{node} has not answered a scan of {kind}", pending=True)
             continue
         picture = {part: [value["name"] for value in pictures[node][part]] for part in ("values", "winners")}
-        # An open bug, which the known issues list.
-        history.counts["last scans that are out of step"] += not pictures[node].get("in_step", True)
+        if not pictures[node].get("in_step", True):
+            yield Finding("in step", f"{node} ends out of step on {kind}", pending=True)
         first = first or (node, picture)
         if picture != first[1]:
             differences = [
@@ -307,7 +319,7 @@ def _convergence(history: History, kind: str) -> Iterator[Finding]:
         current = {(write.origin, write.key): write for write in values}
         for key, write in kept.items():
             history.counts["final values checked"] += 1
-            if key not in current and history.may_be_deleted(kind, write.key, write.version, math.inf):
+            if key not in current and _is_deleted(history, write):
                 continue
             if key not in current or (
                 current[key].called < write.called and not may_lose(history, write, current[key])

@@ -130,8 +130,9 @@ def _allowed_errors(history: History, call: Event) -> set[str | None]:
             ):
                 return {"OverRate", "DiskFull", _UNKNOWN}
             # Poses and warnings fit a broadcast radio, so only the flood is refused for want of air.
-            is_unicast = not history.all["start"][0].get("broadcast", True)
-            may_lack_air = any(kind == team.FLOOD or is_unicast for kind, _ in urgent)
+            # On a busy host, the radio's process may not keep its rate.
+            is_scarce = history.is_busy or not history.all["start"][0].get("broadcast", True)
+            may_lack_air = any(kind == team.FLOOD or is_scarce for kind, _ in urgent)
             return {None, "DiskFull", _UNKNOWN, *(["OverRate"] if may_lack_air else [])}
         case "command":
             is_vain = history.is_retired(call["to"], answered(call))

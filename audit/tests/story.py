@@ -101,7 +101,7 @@ class Story:
                 self.status(node, up=NODES)
             self.now += 1
 
-    def broken(self, *, ended: bool = False, deadline: bool = False) -> set[str]:
+    def broken(self, *, ended: bool = False, deadline: bool = False, is_busy: bool = False) -> set[str]:
         """The promises that the checks object to. Until the story has ended, anything may still arrive."""
-        findings = check(History(dict(event) for event in self.events), deadline=deadline)
+        findings = check(History((dict(event) for event in self.events), is_busy=is_busy), deadline=deadline)
         return {finding.promise for finding in findings if ended or not finding.pending}

@@ -2,6 +2,7 @@
 
 import pytest
 
+from .. import team
 from .story import ALL, LATEST, Story
 
 
@@ -43,6 +44,23 @@ def test_held_lists_a_grant_until_it_is_ended(is_listed: bool, is_ended: bool) -
         story.task("a", "claim", "Granted", fence=1)
     story.call("a", "held", {"tasks": {"task": 1} if is_listed else {}})
     assert story.broken() == ({"held"} if is_listed == is_ended else set())
+
+
+@pytest.mark.parametrize("fault", ["wipe", "copied-restore", "silent-restore"])
+@pytest.mark.parametrize("is_ended", [False, True])
+def test_only_an_unnoticed_fault_excuses_a_list_until_a_majority_answers(fault: str, is_ended: bool) -> None:
+    story = Story()
+    story.note("a", "back-up")
+    story.task("a", "claim", "Granted", fence=1)
+    if is_ended:
+        story.task("a", "release", "Done")
+    story.wipe("a", fault)
+    right, wrong = ({}, {"task": 1}) if is_ended else ({"task": 1}, {})
+    story.call("a", "held", {"tasks": wrong})
+    assert story.broken() == (set() if fault == "silent-restore" else {"held"})
+    story.call("a", "mine", {"tasks": right})
+    story.call("a", "held", {"tasks": wrong})
+    assert story.broken() == {"held"}
 
 
 def choose(story: Story, outcome: str, within: float = 0.005) -> None:
@@ -180,6 +198,55 @@ def test_a_break_and_a_late_record_are_marked(mistake: str) -> None:
     story.deliver("b", story.write("a", ALL) | {"follows_break": mistake != "break"})
     story.deliver("b", late | {"is_late": mistake != "late"})
     assert story.broken() == ({"break"} if mistake else set())
+
+
+def test_a_late_record_is_marked_after_any_number_of_faults() -> None:
+    story = Story()
+    late = story.write("a", ALL)
+    for _ in range(3):
+        story.wipe("a")
+    story.deliver("b", story.write("a", ALL) | {"follows_break": True}, late)
+    assert "break" in story.broken()
+
+
+@pytest.mark.parametrize("is_in_doubt", [False, True])
+def test_a_doubt_of_the_order_does_not_return_within_a_boot(is_in_doubt: bool) -> None:
+    story, both = Story(), {"follows_break": True, "is_late": True}
+    story.wipe("a")
+    first, second = story.write("a", ALL), story.write("a", ALL)
+    story.deliver("b", first | both if is_in_doubt else first, second | both)
+    assert story.broken() == (set() if is_in_doubt else {"break"})
+
+
+def test_the_last_scans_are_in_step() -> None:
+    story = Story()
+    story.finish()
+    assert story.broken(ended=True) == set()
+    story.note("a", "picture", kind=LATEST, values=[], winners=[], in_step=False)
+    assert (story.broken(), story.broken(ended=True)) == (set(), {"in step"})
+
+
+@pytest.mark.parametrize("is_told", [False, True])
+def test_a_note_is_gone_in_the_end_only_if_somebody_was_told_of_its_deletion(is_told: bool) -> None:
+    story = Story()
+    story.write("a", team.NOTE, version=5)
+    story.call("b", "delete", {"error": "OutcomeUnknown"}, key="k", is_prefix=True)
+    if is_told:
+        place = [team.NOTE, "b", 1, 1]
+        story.note("b", "deletion", subscriber="bulk", id=place, key="k", is_prefix=True, version=6)
+    story.finish()
+    assert story.broken(ended=True) == (set() if is_told else {"P4"})
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+@pytest.mark.parametrize("delay", [1.0, 5.0])
+def test_a_busy_host_may_make_a_call_at_any_time_before_its_answer(is_busy: bool, delay: float) -> None:
+    story = Story()
+    story.note("a", "command", call="call", to="b", order="01", timeout=0.3)
+    story.now += 2
+    story.note("a", "answer", call="call", error="OutcomeUnknown")
+    story.note("b", "served", order="01", reply="02", asked=story.now - 2 + delay)
+    assert story.broken(is_busy=is_busy) == (set() if is_busy and delay < 2 else {"command"})
 
 
 @pytest.mark.parametrize("is_cut", [False, True])
