@@ -4,12 +4,16 @@ The new checkpoint is renamed over the old one, whose blocks are freed without a
 them, and `e2fsck` then repairs the old checkpoint at that segment's cost. A node rewrites some of 6,000 keys and writes small findings. A cut
 is a copy of the loop device's file, while the node is frozen and nothing is being written.
 The loss is rare. Far more often `e2fsck -p` only refuses to go on, which stops a robot's boot, so that fails too,
-if it follows one cut in twenty. A cut between the syncs of a directory and an inode can always cause it.
+if it follows over two cuts. A cut between the syncs of a directory and an inode can always cause it, which is about one in 1,600.
+With --large-inodes each has a block of its own, so that no sync of another file saves the old checkpoint's by chance. The loss is then common,
+and only that is judged: `e2fsck -p` refuses after nearly every cut there.
 With --control the file system has a journal. Needs root, a loop device and e2fsprogs.
 """
+# Variants: --large-inodes
 
 import os
 import random
+import sys
 import threading
 import time
 
@@ -19,7 +23,8 @@ import lab
 from cuts_lab import Disk, memory
 from record_lab import kind
 
-disk = Disk(memory())
+LARGE_INODES = "--large-inodes" in sys.argv
+disk = Disk(memory(), "-I 4096 -N 256" * LARGE_INODES)
 node, saved = disk.start_node(kind("tile", "latest", "key")), []
 
 
@@ -60,6 +65,6 @@ while time.monotonic() < end and len(losses) < 2:
         losses.append(lost)
 lab.need(lambda: cuts > 0, 1, "the disk was never at rest")
 lab.verdict(
-    not losses and stops < cuts / 20,
+    not losses and (LARGE_INODES or stops <= 2),
     f"of {cuts} cuts, `e2fsck -p` gave up after {stops}; saved findings lost: {losses}",
 )

@@ -30,12 +30,12 @@ def memory() -> Path:
 class Disk:
     """64 MiB, whose image is in `folder`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, options: str = "") -> None:
         self.image, self.cut = folder / "image", folder / "cut"
         self.root, self._copy = mount_point("disk"), mount_point("copy")
         journal = "" if lab.CONTROL else "-O ^has_journal"
         run(
-            f"truncate -s 64M {self.image}; mkfs.ext4 -q -b 4096 {journal} -E lazy_itable_init=0 {self.image}"
+            f"truncate -s 64M {self.image}; mkfs.ext4 -q -b 4096 {options} {journal} -E lazy_itable_init=0 {self.image}"
         )
         run(f"mount -o loop {self.image} {self.root}")
 

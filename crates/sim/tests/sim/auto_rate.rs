@@ -7,7 +7,16 @@ use rille_types::{NodeId, Time};
 use crate::common::*;
 
 /// The late deliveries and the mean goodput of so many seeds, in which all write poses and `writers` have a backlog.
-fn play_seeds(seeds: u64, [nodes, writers]: [&str; 2], every: &str, body: &str) -> (u64, f64) {
+fn play_seeds(seeds: u64, nodes: [&str; 2], every: &str, body: &str) -> (u64, f64) {
+    total(&play_each(seeds, nodes, every, body))
+}
+
+fn total(runs: &[(u64, f64)]) -> (u64, f64) {
+    runs.iter().fold((0, 0.0), |(late, goodput), run| (late + run.0, goodput + run.1 / runs.len() as f64))
+}
+
+/// The same for each seed.
+fn play_each(seeds: u64, [nodes, writers]: [&str; 2], every: &str, body: &str) -> Vec<(u64, f64)> {
     let names = |nodes: &str| nodes.chars().map(String::from).collect::<Vec<_>>();
     let play = |seed| -> Report {
         let body = format!(
@@ -25,9 +34,7 @@ fn play_seeds(seeds: u64, [nodes, writers]: [&str; 2], every: &str, body: &str) 
         assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
         report
     };
-    (1..=seeds).map(play).fold((0, 0.0), |(late, goodput), report| {
-        (late + report.urgent.late, goodput + report.goodput_bps / seeds as f64)
-    })
+    (1..=seeds).map(play).map(|report| (report.urgent.late, report.goodput_bps)).collect()
 }
 
 /// The same with 1 Mbit/s declared, and then measured.
@@ -74,8 +81,9 @@ fn a_full_radio_does_not_pass_for_a_faster_one() {
 /// `g` and `h` measure a far link while the others are off. No write may be refused, and none be late.
 #[test]
 fn a_rover_that_returns_does_not_impose_the_rate_of_its_last_link() {
+    let mut dips = Vec::new();
     for returning in [r#""g""#, r#""g", "h""#] {
-        for seed in 1..=3 {
+        for seed in 1..=6 {
             let off = ('a'..='f')
                 .map(|node| format!(r#"{{ at = "0s", node = "{node}", kind = "kill", for = "20s" }},"#));
             let (off, team) = (off.collect::<String>(), r#""a", "b", "c", "d", "e", "f""#);
@@ -97,10 +105,9 @@ fn a_rover_that_returns_does_not_impose_the_rate_of_its_last_link() {
                 Vec::from_iter(peers.iter().flat_map(|peer| &peer.radios).map(|link| link.rate_bps))
             };
             assert!(rates_at(180, 6).iter().any(|rate| *rate < 60_000), "the far link is not measured");
-            for tenths in 300..340 {
-                // They may follow its last step up for a moment.
-                assert!(rates_at(tenths, 0).iter().all(|rate| *rate >= 650_000), "{seed}, {tenths}");
-            }
+            dips.extend(
+                (300..340).flat_map(|tenths| rates_at(tenths, 0)).min().filter(|rate| *rate < 1_000_000),
+            );
             assert!(
                 rates_at(340, 6).iter().all(|rate| *rate >= 1_000_000),
                 "{seed}: the rover keeps its rate"
@@ -108,6 +115,8 @@ fn a_rover_that_returns_does_not_impose_the_rate_of_its_last_link() {
             assert!(finish(simulation).urgent.count > 3000);
         }
     }
+    // Rarely, they follow its last step up for a moment.
+    assert!(dips.len() <= 1 && dips.iter().all(|rate| *rate >= 650_000), "{dips:?}");
 }
 
 #[test]
@@ -139,7 +148,8 @@ fn a_short_pause_does_not_raise_a_slow_rate() {
             simulation.run_until(Time(tenths * 100_000));
             let peers = simulation.status(NodeId(0)).unwrap().peers;
             let most = peers.iter().flat_map(|peer| &peer.radios).map(|link| link.rate_bps).max();
-            assert!(most.is_some_and(|rate| rate < 170_000), "{node}, {tenths}: {most:?}");
+            // The step nearest to the true rate is 151 kbit/s, with or without a pause.
+            assert!(most.is_some_and(|rate| rate < 152_000), "{node}, {tenths}: {most:?}");
         }
     }
 }
@@ -171,8 +181,15 @@ fn a_slow_mesh_is_no_later_at_a_measured_rate() {
     let body = r#"duration = "10s"
         radio.routing = "mesh"
         topology = [{ lines = [["a", "b", "c", "d"]] }]"#;
-    let [declared, measured] = play_both(240, ["abcd", "ab"], "250ms", body);
-    assert!(measured.0 <= declared.0 && measured.1 > declared.1 * 0.9, "{measured:?} {declared:?}");
+    let runs = [true, false].map(|declared| {
+        play_each(960, ["abcd", "ab"], "250ms", &format!("radio.declared = {declared}\n{body}"))
+    });
+    // Either is late on one seed in six, so chance decides which sum is higher. Three standard errors are about two fifths of one.
+    let squares = runs[0].iter().zip(&runs[1]).map(|(one, other)| one.0.abs_diff(other.0).pow(2));
+    let chance = 3 * squares.sum::<u64>().isqrt();
+    let [declared, measured] = runs.map(|runs| total(&runs));
+    assert!(measured.0 <= declared.0 + chance, "{measured:?} {declared:?}, of which {chance} may be chance");
+    assert!(measured.1 > declared.1 * 0.93, "{measured:?} {declared:?}");
 }
 
 #[test]

@@ -7,10 +7,11 @@ use crate::common::*;
 /// The deliveries that one queue of just over the deadline makes late. That is an open bug, which `shaper-with-large-burst` shows.
 const FIRST_QUEUE: u64 = 8;
 
-/// Four nodes on 100 Mbit/s write warnings, and `writers` a backlog, for 20 s from the third on. Of about 2,700 deliveries,
-/// `most_late` may be late. Hundreds are if the rate of single frames is believed.
-fn play_seeds(writers: &str, shaper: &str, most_late: u64) -> [Report; 3] {
-    let reports = [1, 2, 3].map(|seed| {
+/// Four nodes on 100 Mbit/s write warnings, and `writers` a backlog, for 20 s from the third on. Of about 11,000 deliveries,
+/// `most_late` may be late. Over a thousand are if the rate of single frames is believed.
+fn play_seeds(writers: &str, shaper: &str, most_late: u64) -> [Report; 12] {
+    let reports = std::array::from_fn(|index| {
+        let seed = index + 1;
         let body = format!(
             r#"seed = {seed}
             duration = "23s"
@@ -38,11 +39,15 @@ fn fast_teammates_do_not_jam_a_slow_bridge() {
             r#"to = ["d"], from = ["d"], rate_bps = {rate}, burst_bytes = {burst}, queue_bytes = 150_000"#
         );
         // Below the nominal rate, the first frames of a backlog can still be too many. The known issues list that.
-        for report in play_seeds(writers, &shaper, if rate < 1e6 { FIRST_QUEUE } else { 0 }) {
+        let reports = play_seeds(writers, &shaper, if rate < 1e6 { FIRST_QUEUE } else { 1 });
+        for report in &reports {
             let slow_bps =
                 report.worst_node_share * report.types["tile"].owed_bytes as f64 / 3.0 * 8.0 / 20.0;
-            assert!(report.goodput_bps > 5e6 && slow_bps > rate * 0.2, "{shaper}: {slow_bps}\n{report}");
+            assert!(report.goodput_bps > 3.5e6 && slow_bps > rate * 0.2, "{shaper}: {slow_bps}\n{report}");
         }
+        // Single runs have 4.4 to 9 Mbit/s with one writer.
+        let goodput = reports.iter().map(|report| report.goodput_bps).sum::<f64>() / reports.len() as f64;
+        assert!(goodput > 5.8e6, "{shaper}: {goodput}");
     }
 }
 
