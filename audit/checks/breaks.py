@@ -25,7 +25,7 @@ def check(history: History) -> Iterator[Finding]:
             before = streams.get((write.kind, write.origin))
             yield from _judge(history, event, write, before)
             place = event["source"], event["subscriber"], write.kind, write.origin
-            if before and _is_marked(event) and _is_in_known_order(history, last[place], event):
+            if before and _has_one_mark(event) and _is_in_known_order(history, last[place], event):
                 yield Finding(
                     "break", f"{_where(event, write)} marked, straight after its boot's unmarked one"
                 )
@@ -39,8 +39,13 @@ def _is_marked(delivery: Event) -> bool:
     return bool(delivery.get("is_late") or delivery.get("follows_break"))
 
 
+def _has_one_mark(delivery: Event) -> bool:
+    """Both say that the order is unknown, as news of another disk can make it at any time."""
+    return bool(delivery.get("is_late")) != bool(delivery.get("follows_break"))
+
+
 def _is_in_known_order(history: History, last: Event, delivery: Event) -> bool:
-    """No other disk's record lies between two of one boot. So only its reader's restart can bring a doubt."""
+    """No other disk's record lies between two of one boot. But a reader that has restarted may know less."""
     if last["id"][:3] != delivery["id"][:3] or _is_marked(last):
         return False
     node, since, until = delivery["node"], history.writes[last["name"]].called, delivery["t"]

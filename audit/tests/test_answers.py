@@ -209,13 +209,13 @@ def test_a_late_record_is_marked_after_any_number_of_faults() -> None:
     assert "break" in story.broken()
 
 
-@pytest.mark.parametrize("is_in_doubt", [False, True])
-def test_a_doubt_of_the_order_does_not_return_within_a_boot(is_in_doubt: bool) -> None:
-    story, both = Story(), {"follows_break": True, "is_late": True}
+@pytest.mark.parametrize("marks", [["follows_break"], ["is_late"], ["follows_break", "is_late"]])
+def test_no_break_lies_within_a_boot(marks: list[str]) -> None:
+    story = Story()
     story.wipe("a")
     first, second = story.write("a", ALL), story.write("a", ALL)
-    story.deliver("b", first | both if is_in_doubt else first, second | both)
-    assert story.broken() == (set() if is_in_doubt else {"break"})
+    story.deliver("b", first, second | dict.fromkeys(marks, True))
+    assert story.broken() == ({"break"} if len(marks) == 1 else set())
 
 
 def test_the_last_scans_are_in_step() -> None:

@@ -90,12 +90,12 @@ impl Breaks {
         let Some(faults) = self.faults.get(&id.origin) else {
             // A false alarm is a break too.
             let may_be_alarmed = self.misled.contains(id.origin);
-            // Its own fault can take the boots that link a time-sensitive record to the reader's token.
-            let may_lack_chain = is_late
-                && facts.expiry(id.kind).is_some()
-                && facts.history.life(node) > 0
-                && entry.run >= NAMED_BOOTS;
-            if is_after_break && !may_be_alarmed && !may_lack_chain || is_late && !is_after_break {
+            let is_needless = is_after_break && !may_be_alarmed || is_late && !is_after_break;
+            if is_needless && is_after_break && is_late && has_missed_boots(facts, node, entry) {
+                violations.add(Promise::P3, at, node, || {
+                    format!("got {} with both marks of a break, after missed boots", facts.describe(entry))
+                });
+            } else if is_needless {
                 object("with the mark of a disk fault that has not been");
             }
             return;
@@ -116,12 +116,21 @@ impl Breaks {
             object("from a new disk, and was not told of the break");
         } else if is_plain && is_late && !is_after_break && life >= reader.reached && !is_undated() {
             object("as late, though it has had nothing later");
-        } else if (is_late || is_after_break) && reader.unmarked == Some(id.boot) {
-            object("with a mark, straight after a record of the same boot that had none");
+        } else if is_late != is_after_break && reader.unmarked == Some(id.boot) {
+            object("with one mark, straight after a record of the same boot that had none");
         } else if is_late && is_after_break && knows_lost_disks(facts, node, entry.write.called) {
             object("in unknown order, though the team had been together since the last disk fault");
         }
         let unmarked = (!is_late && !is_after_break).then_some(id.boot);
         *reader = Reader { read: reader.read.max(life), reached: reader.reached.max(life), unmarked };
     }
+}
+
+/// Whether a reader may lack the boots that link a time-sensitive record to its token. It has had nothing of those that the record
+/// names, or has had a disk fault.
+fn has_missed_boots(facts: &Facts, node: NodeId, entry: &Entry) -> bool {
+    let Some(first) = entry.run.checked_sub(NAMED_BOOTS) else { return false };
+    let named = &facts.history.stream(entry.origin, entry.kind).runs[first..entry.run];
+    let has_had_any = named.iter().flat_map(|run| &run.writes).any(|write| write.given.contains(node));
+    facts.expiry(entry.kind).is_some() && (!has_had_any || facts.history.life(node) > 0)
 }

@@ -76,13 +76,14 @@ fn the_order_is_unknown_only_until_the_team_has_been_together() {
 }
 
 #[test]
-fn a_doubt_does_not_return_within_a_boot() {
+fn no_break_lies_within_a_boot() {
     let (mut story, [_, second]) = across_a_fault();
     story.observe(Observation::AfterBreak(C, second.id));
     story.deliver(&second, &[C]);
     let [third, fourth] = [(); 2].map(|()| story.write(A, FINDING));
     story.deliver(&third, &[C]);
-    deliver_in_doubt(&mut story, &fourth, C);
+    story.observe(Observation::AfterBreak(C, fourth.id));
+    story.deliver(&fourth, &[C]);
     story.breaks(Promise::P3, "the same boot that had none");
 }
 

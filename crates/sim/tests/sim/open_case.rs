@@ -6,6 +6,11 @@ use std::path::Path;
 use rille_check::Promise;
 use rille_scenario::Scenario;
 
+/// About one case in a hundred with many sleeps shows the open bug of `everything-200074`, and any change of a frame picks others.
+pub fn is_known_anywhere(fault: &str) -> bool {
+    fault.contains("with both marks of a break, after missed boots")
+}
+
 /// Its file starts with lines of `# Shows: ` and words from a violation or a panic. The first is the bug, and any others are what
 /// follows from that.
 pub struct OpenCase {
@@ -27,7 +32,7 @@ impl OpenCase {
     }
 
     pub fn is_known(&self, fault: &str) -> bool {
-        self.shows.iter().any(|words| fault.contains(words))
+        is_known_anywhere(fault) || self.shows.iter().any(|words| fault.contains(words))
     }
 
     /// Plays seeds until one shows the bug, and fails on any other fault. Late records are none, as in the regressions.

@@ -8,7 +8,7 @@ use rille_check::Promise;
 use rille_scenario::Scenario;
 use rille_sim::Focus;
 
-use crate::open_case::OpenCase;
+use crate::open_case::{OpenCase, is_known_anywhere};
 
 /// How many tests share a list of cases, so that the test runner can spread it over its cores.
 const PARTS: usize = 16;
@@ -60,7 +60,8 @@ fn assert_files_clean(part: usize) {
     assert_none_fails(part, files("regressions"), |path| {
         let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
         let report = rille_sim::simulate(&scenario).unwrap().report;
-        let is_wrong = report.violations_by_promise.keys().any(|promise| *promise != Promise::P6);
+        let is_wrong =
+            report.violations.iter().any(|it| it.promise != Promise::P6 && !is_known_anywhere(&it.evidence));
         if is_wrong { format!("{}: {report}", path.display()) } else { String::new() }
     });
 }
@@ -89,7 +90,9 @@ fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, max_late:
         let open = files("open").into_iter().find(|path| path.ends_with(format!("{focus}-{seed}.toml")));
         let open = open.map(|path| OpenCase::read(&path));
         let is_wrong = |evidence: &String| {
-            !(may_be_late && evidence.starts_with("P6") || open.iter().any(|case| case.is_known(evidence)))
+            !(may_be_late && evidence.starts_with("P6")
+                || is_known_anywhere(evidence)
+                || open.iter().any(|case| case.is_known(evidence)))
         };
         let wrong = match rille_sim::play_case(&Scenario::parse(&rille_sim::swarm_case(focus, seed)).unwrap())
         {
