@@ -1089,3 +1089,48 @@ They are the three whose names begin with `a_newcomer_`, in `acknowledgements.rs
 
 `claim-given-up-during-pause-stays-held` paused a node 160 times, of which about two hit the window, and took 80 s. It now makes the same order of events every time: the cancellation follows the answer.
 It also demands that a closed connection releases nothing.
+
+## The eased tests, checked
+
+A model that had written none of these played each on more seeds, on 16cb99f1.
+
+| test | measured | verdict | now |
+| --- | --- | --- | --- |
+| The yard | 24 seeds have a mean of 4.56 Mbit/s. Five have 1.8 to 2.4, which is below 0.8.0's mean of 3.1. | The lower limit hid a real loss. By chance, eight seeds would also miss it about once in 25. | 48 seeds against 3.9. The first limit of 5 is in a test that is expected to fail, with a row. |
+| Shapers | In 36 seeds each, bursts had 1 and 0 late, the bridges of 1 Mbit/s none, and that of 300 kbit/s 3. Single runs had down to 4.45 Mbit/s, against a limit of 5. | Eight late in three seeds was far too many. The goodput could fail by chance. | Twelve seeds share those eight. The faster bridges get one in twelve for none in three, which catches any rate above 0.07 a run more often. Goodput needs a mean of 5.8, and 3.5 in each run. |
+| The returning rover | No dip in 24 runs. | The limit let every run dip. | At most one of twelve may, to the same 650 kbit/s. |
+| A short pause | One seed of 24 measures 151 kbit/s, with and without the pause. The others have 142. | The first limit of 150 was wrong, and 170 allowed two more steps. | Under 152. |
+| `e2fsck`'s refusals | 338cd33d had 7 in 318 cuts and 1 in 307, and **passed the script both times**. 16cb99f1 had none in 312. | The easing could hide the bug. | Two in a run. The variant `--large-inodes` shows the loss itself: 338cd33d lost findings twice in 46 cuts. |
+| The endings' rule | The first form fails where a completion is saved on a backup that was put back unnoticed, for a grant that is over. | That case is right, but the easing also skipped endings that were only asked for before the recovery, and saved after it. | Only an ending that was saved before the recovery is exempt, with its repeats. Three new openings begin there. The deep searches pass. |
+| A slow mesh | In 480 seeds, 169 were late at the declared rate and 141 at the measured one. A seed's difference has a deviation of 1.4. | A change in the order of events failed it about once in four, with nothing worse. | 960 pairs, and three standard errors. By that deviation, half as many late again is caught three times in four, where the first 24 seeds caught it twice in three. The goodput's limit rises from 0.9 to 0.93. |
+
+A first guess for `e2fsck` was to count only refusals of two cuts in a row. The old build's were too rare for that. They seem to depend on whether the stale inode shares a block with one that is synced, so the variant gives each its own.
+There `e2fsck -p` refuses every cut of the mended build too, and nothing is lost.
+
+## Excuses that outlasted their reasons
+
+Each of these is stricter now. None showed a new bug in the 2,285 cases that the tests play.
+
+| excuse | it covered | now |
+| --- | --- | --- |
+| `has_misled`, and any disk fault | `CatchingUp` for a write beyond a limit, for the rest of the run. With revisions, from the run's start. | Until the node has voted, as the manual says. For a revision, from when it is asked for until the node runs on it. |
+| Any node's disk fault | Both marks of a break on every origin's records. | Only the origin's own. Both marks must end once the team has been together, and no single mark lies within a boot. |
+| A node's disk fault | Refused reads until the end of the run. | A type that has been read is refused again only until the team has been together. |
+| Any node's disk fault | A wait that says "replicated" of a value that its holder lacks. | Only the writer's or the holder's. |
+| A neighbour's earlier disk fault | `in_step` beside its deletion. | Only a fault since it had the deletion. |
+| 25 violations of a promise | Any other kind behind them. | The first of each rule is listed. |
+| The audit: a lost disk | Every list of tasks across it. | Only what no majority had answered, and unnoticed faults until `my_tasks` answers. |
+| The audit: an open bug that had been fixed | Last scans that are out of step. | Nothing. |
+| The audit: three faults, a clone or a silent restore | A late record without its mark. | Only a missing `follows_break` after an unnoticed fault. |
+| The audit: a deletion without a sure version | Any note that is gone in the end. | Somebody must have been told of a deletion that removes it. Reads on the way keep the old bound. |
+
+The simulator now asks for `held` after every step. `rules.md` still said that any fault after damage ends the rule of the last write, which 7ffd640d had changed.
+
+Three rules were too strict at first, and were changed before they were merged:
+
+- A node catches up again whenever a teammate brings more of its lost disk (`contacts` 1 and 38). So the rule waits until the team has been together.
+- Both marks can return within a boot, when the reader hears of a further boot of the lost disk (`everything-1152`) or restarts (`crashes` 83). That is an honest "unknown".
+- Two cases showed the open bug of missed boots, which a teammate's fault had excused. The checker now objects in words of their own, and the tests allow those in any case, since each change of a frame picks others.
+  That is **eased in one case**: a team without any fault used to fail the tests with that known bug. The reader must have had nothing of the origin's last five boots.
+
+These excuses remain, and are wider than their reasons: a misled node, or one with an unnoticed fault, may refuse reads until the run's end. A wait's "received" for an `all` record is judged only at the end once either disk has failed.
