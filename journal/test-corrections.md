@@ -1144,3 +1144,13 @@ Three rules were too strict at first, and were changed before they were merged:
   That is **eased in one case**: a team without any fault used to fail the tests with that known bug. The reader must have had nothing of the origin's last five boots.
 
 These excuses remain, and are wider than their reasons: a misled node, or one with an unnoticed fault, may refuse reads until the run's end. A wait's "received" for an `all` record is judged only at the end once either disk has failed.
+
+## The swarm's limits of late records
+
+Each sixteenth of a focus allowed up to 150 late records, and the regressions any number. Outside the open cases, the tests' 1,968 seeds had 7 late, in 6 seeds. With other random numbers, 1,547 of them had 14, in 5 seeds, and 5 at most.
+A sixteenth now allows 10, or 15 for `networks`, in at most two seeds. The regressions had 19 in all, and a sixteenth of them allows 30.
+
+## A second audit in CI
+
+It has guests, a second radio, deleted prefixes, backups of running nodes, revisions, `"auto"` and fast unicast, in two rounds of about 160 s in all. `--busy` leaves out each rule that rests on a time.
+It passed its first 15 runs, nine on CI's seed, at loads of 20 to 55 on 32 cores. Its disks have 32 MiB, since claims on full ones have taken longer than a round may. The first audit keeps the full disks.

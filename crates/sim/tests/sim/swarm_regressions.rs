@@ -13,6 +13,11 @@ use crate::open_case::{OpenCase, is_known_anywhere};
 /// How many tests share a list of cases, so that the test runner can spread it over its cores.
 const PARTS: usize = 16;
 
+/// About one seed in 300 has late records, and seldom over five. Any change of a frame picks others.
+const MOST_LATE_SEEDS: usize = 2;
+/// For one part of `regressions`. Three of those cases have five to eight.
+const MOST_LATE_IN_FILES: u64 = 30;
+
 /// Makes a module of `PARTS` tests. Each calls the function with its own number, and then the arguments.
 macro_rules! in_parts {
     ($name:ident: $function:ident $arguments:tt) => {
@@ -28,16 +33,16 @@ macro_rules! in_parts {
 }
 
 in_parts!(the_first_hundred_seeds_keep_every_promise: assert_clean(Focus::Everything, 1..=100, 0));
-in_parts!(the_first_disk_cases_give_no_wrong_answer: assert_clean(Focus::Disks, 1..=400, 150));
+in_parts!(the_first_disk_cases_give_no_wrong_answer: assert_clean(Focus::Disks, 1..=400, 10));
 in_parts!(the_first_contact_cases_give_no_wrong_answer: assert_clean(Focus::Contacts, 1..=300, 0));
 in_parts!(the_first_cases_of_little_room_give_no_wrong_answer: assert_clean(Focus::Room, 1..=40, 10));
 in_parts!(the_first_cases_of_many_restarts_give_no_wrong_answer: assert_clean(Focus::Restarts, 1..=200, 10));
 in_parts!(the_first_cases_of_conflicts_give_no_wrong_answer: assert_clean(Focus::Conflicts, 1..=64, 10));
-in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::Roles, 1..=100, 20));
-in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, 20));
+in_parts!(the_first_cases_with_roles_give_no_wrong_answer: assert_clean(Focus::Roles, 1..=100, 10));
+in_parts!(the_first_cases_with_messages_give_no_wrong_answer: assert_clean(Focus::Messages, 1..=60, 10));
 in_parts!(the_first_cases_with_several_radios_give_no_wrong_answer: assert_clean(Focus::Radios, 1..=24, 5));
-in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, 50));
-in_parts!(the_first_cases_on_networks_give_no_wrong_answer: assert_clean(Focus::Networks, 1..=16, 50));
+in_parts!(the_first_cases_with_docks_give_no_wrong_answer: assert_clean(Focus::Docks, 1..=16, 10));
+in_parts!(the_first_cases_on_networks_give_no_wrong_answer: assert_clean(Focus::Networks, 1..=16, 15));
 in_parts!(the_first_changes_of_the_key_give_no_wrong_answer: assert_clean(Focus::Keys, 1..=24, 10));
 in_parts!(the_first_revisions_give_no_wrong_answer: assert_clean(Focus::Revisions, 1..=24, 10));
 in_parts!(the_first_cases_of_living_records_give_no_wrong_answer: assert_clean(Focus::Living, 1..=64, 10));
@@ -57,13 +62,21 @@ in_parts!(the_cases_of_open_bugs_are_expected_to_fail: expect_files_to_fail());
 /// Each file once broke a promise other than P6, which the journal explains. A seed draws another case whenever the
 /// swarm changes, so keep what `rille sim --swarm --seed N --print` prints.
 fn assert_files_clean(part: usize) {
+    let late = RefCell::new(Vec::new());
     assert_none_fails(part, files("regressions"), |path| {
         let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
         let report = rille_sim::simulate(&scenario).unwrap().report;
+        let count = report.violations_by_promise.get(&Promise::P6);
+        late.borrow_mut().extend(count.map(|count| (scenario.name.clone(), *count)));
         let is_wrong =
             report.violations.iter().any(|it| it.promise != Promise::P6 && !is_known_anywhere(&it.evidence));
         if is_wrong { format!("{}: {report}", path.display()) } else { String::new() }
     });
+    let late = late.into_inner();
+    assert!(
+        late.iter().map(|(_, count)| count).sum::<u64>() <= MOST_LATE_IN_FILES,
+        "late, by case: {late:?}"
+    );
 }
 
 /// Once a case is cured, move its file to `regressions`.
@@ -83,7 +96,7 @@ fn files(folder: &str) -> Vec<PathBuf> {
 
 /// A seed that has a case in `open` may show the faults that its `# Shows: ` lines name.
 ///
-/// On a lossy radio P6 is statistical, so the cases of one part may break it `max_late` times in all.
+/// On a lossy radio P6 is statistical, so the cases of one part may break it `max_late` times in all, in a few seeds.
 fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, max_late: u64) {
     let (may_be_late, late) = (max_late > 0, RefCell::new(Vec::new()));
     assert_none_fails(part, seeds, |seed| {
@@ -114,7 +127,7 @@ fn assert_clean(part: usize, focus: Focus, seeds: RangeInclusive<u64>, max_late:
     });
     let late = late.into_inner();
     assert!(
-        late.iter().map(|(_, count)| count).sum::<u64>() <= max_late,
+        late.iter().map(|(_, count)| count).sum::<u64>() <= max_late && late.len() <= MOST_LATE_SEEDS,
         "late in {focus}, by seed: {late:?}"
     );
 }
