@@ -95,6 +95,25 @@ fn a_pose_passes_a_stalled_disk_and_its_own_node_waits_for_that() {
 }
 
 #[test]
+fn a_write_beats_an_unsaved_value_though_its_type_now_lives_long_and_the_clock_has_gone_back() {
+    for boots_between in [0, 1] {
+        let mut script = pair();
+        assert!(write_in_stall(&mut script));
+        let unsaved = script.read_each(1, POSE, Keys::One(String::new())).records[0].version;
+        script.stuck_disks.clear();
+        script.group(&[]);
+        script.wall_ms -= 30_000;
+        for _ in 0..boots_between {
+            script.restart_process(0);
+            run(&mut script, 100);
+        }
+        script.team.types[POSE.index()].limits.as_mut().unwrap().expiry = Duration::from_secs(60);
+        script.restart_process(0);
+        assert!(script.write(0, POSE, "", b"next").version > unsaved, "{boots_between}");
+    }
+}
+
+#[test]
 fn warnings_long_lived_values_batches_and_what_follows_those_wait_for_the_disk() {
     let mut script = pair();
     script.stuck_disks = vec![0];

@@ -190,6 +190,12 @@ impl VersionClock {
         self.note(version);
     }
 
+    /// Gives the types with floors this boot's lead too, up to `version`. Their values may have left unsaved while they had none.
+    pub fn extend_lead(&mut self, version: u64) {
+        self.floored_lead = self.floored_lead.max(version.min(self.common_lead.0));
+        self.note_floored(self.floored_lead);
+    }
+
     /// Moves the clock past `version`.
     fn raise(&mut self, version: u64) {
         self.reading = self.reading.max(version.saturating_add(1));

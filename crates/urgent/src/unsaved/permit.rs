@@ -42,6 +42,9 @@ impl Permit {
                 top = store.highest_shown();
                 store.save(Section::UrgentIncomplete, &key(store, kind), &top);
             }
+            if store.schema.is_lasting(kind) {
+                store.clock.extend_lead(top);
+            }
             doubted.insert(kind, top);
         }
         Self { doubted, ..Self::default() }
