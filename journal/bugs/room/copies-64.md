@@ -6,7 +6,7 @@
 
 **Cause.** A full observer prunes what a keeper in reach has (`passed_by_observer`), and the observer behind it skipped that. Only an observer that `to` names recalled.
 
-**Fix.** Any observer recalls while a voter or member lacks the bytes and none has pruned them (`is_kept_beyond_guests`). It waits for the signatures of those in reach, and for a node that has said that it holds the bytes.
+**Fix.** Any observer recalls while a voter or member lacks the bytes (`is_kept_for_keeper`). At first it also had to know of none that had pruned them, which left the gap behind an observer that had been promoted since. It waits for the signatures of those in reach, and for a node that has said that it holds the bytes.
 While it has no room itself it ends its recall and skips nothing. Otherwise one with an unread cursor would stop the observers on its way.
 
 **Cost.** While a far observer recalls, a full one on its way prunes nothing, and so gets new records no faster than the far one.

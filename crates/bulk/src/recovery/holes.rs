@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
+use rille_store::Store;
 use rille_types::{NodeId, Role, Time};
 use rille_wire::Ancestry;
 
@@ -137,7 +138,7 @@ impl Bulk {
             }
         };
         let pruned = run.prefix()..nodes.iter().map(|node| node.pruned).max().unwrap_or(0);
-        let is_kept = self.is_kept_beyond_guests(cx, no);
+        let is_kept = is_kept_for_keeper(cx.store, no);
         let gone = match () {
             () if pruned.is_empty() || run.ancestry == Ancestry::Unknown => None,
             () if is_owed => self.recall(cx, no, pruned),
@@ -150,18 +151,6 @@ impl Bulk {
             () => self.pruned_by_suppliers(cx, no),
         };
         gone.map(|gone| self.give_up(cx, no, gone, "the teammates have pruned these bytes")).is_some()
-    }
-
-    /// Whether only guests have pruned the next bytes that an observer reads, and a voter or member still lacks them. The others then keep them.
-    fn is_kept_beyond_guests(&self, cx: &Context, no: RunNo) -> bool {
-        let (store, prefix) = (&*cx.store, cx.store[no].prefix());
-        let has_pruned = |node: NodeId| self.views[no as usize].nodes[node.index()].pruned > prefix;
-        store.role() == Role::Observer
-            && store.has_records(no)
-            && !store.is_carried(no)
-            && !store.is_for_askers(no)
-            && store.acked_by_all(no) <= prefix
-            && !store.keepers(no).iter().any(has_pruned)
     }
 
     /// The next bytes of a run that all have pruned who would send them. A holder on a faint link leaves that to the well heard.
@@ -233,6 +222,15 @@ impl Bulk {
         holders.iter().all(|node| cx.store.refuses(no, offset, node))
             && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
+}
+
+/// Whether a voter or member lacks the next bytes that an observer reads. Those of them that hold the bytes then keep them.
+fn is_kept_for_keeper(store: &Store, no: RunNo) -> bool {
+    store.role() == Role::Observer
+        && store.has_records(no)
+        && !store.is_carried(no)
+        && !store.is_for_askers(no)
+        && store.acked_by_all(no) <= store[no].prefix()
 }
 
 /// Whether this node has no room for the next bytes of a run.

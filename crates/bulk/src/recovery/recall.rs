@@ -4,7 +4,7 @@
 //! skips them once every keeper has signed, and no timer stands in for that. A node that holds their start says so instead.
 //! Those between the two then need again what they have pruned or skipped, and carry it, across sleeps too.
 //!
-//! An observer that no `to` names recalls only what a full observer has pruned for want of room, and waits for no absent signer.
+//! An observer that no `to` names recalls only what a voter or member lacks too, and waits for no absent signer.
 //!
 //! A node that is a copy for an absent teammate, by its role or as a custodian, fetches in the same way what it passed before it was one.
 //!
