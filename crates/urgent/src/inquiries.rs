@@ -9,7 +9,7 @@
 //! - Neighbours find the [orphans](super::orphans) among a departed writer's values.
 //! - While a demoted node hands over, neighbours say how far its records have [spread](super::confirm).
 //!
-//! All of it rides in frames that leave anyway. Nothing is acknowledged: a question is repeated while it is open.
+//! All of it rides in frames that leave anyway, unless there is news of many orphans. Nothing is acknowledged: a question is repeated while it is open.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +23,7 @@ use rille_wire::{Draft, FeedName, Item, PastItem};
 use super::Urgent;
 use super::dating::Date;
 use super::feed::Feed;
+use super::orphans::ROUND_RANGES;
 use super::past::PATIENCE;
 
 /// The pause between rounds of questions for dates is the age of the newest session, within these bounds. Both are guesses.
@@ -37,6 +38,8 @@ const QUESTION_BYTES: usize = 8;
 const AIR_DIVISOR: usize = 50;
 /// The most that they and the answers take of a frame: a third of its room for reports.
 const MOST_BYTES: usize = 50;
+/// The least time between the frames that a long round asks for.
+const FRAME_GAP: Duration = ms(20);
 
 #[derive(Default)]
 pub struct PastInquiries {
@@ -50,6 +53,8 @@ pub struct PastInquiries {
     dates_at: Time,
     passing_at: Time,
     holes_at: Time,
+    /// During a long round, when the last frame was filled, and when the last that took any item.
+    long_round: Option<(Time, Time)>,
 }
 
 /// The pause that pays for the air of so many questions.
@@ -72,18 +77,32 @@ impl Urgent {
         if self.inquiries.unsent.is_empty() && !links.neighbours.is_empty() {
             self.begin_rounds(now, store, links);
         }
-        let spare = draft.room().saturating_sub(MOST_BYTES);
+        let (spare, room) = (draft.room().saturating_sub(MOST_BYTES), draft.room());
         self.inquiries.unsent.retain(|item, nodes| {
             if !(*nodes & audience).is_empty() && draft.push_sparing(&Item::Past(*item), spare) {
                 *nodes -= audience;
             }
             !(*nodes & links.heard).is_empty()
         });
+        let long_round = self.inquiries.long_round.filter(|_| !self.inquiries.unsent.is_empty());
+        self.inquiries.long_round =
+            long_round.map(|(_, moved_at)| (now, if draft.room() < room { now } else { moved_at }));
+    }
+
+    /// When a long round is worth a frame for `audience`. The pauses double while frames have no room for it.
+    pub(super) fn inquiries_due(&self, links: &Links, audience: NodeSet) -> Time {
+        let listeners = audience & links.neighbours & links.talkers();
+        let is_awaited = |_: &_| self.inquiries.unsent.values().any(|nodes| !(*nodes & listeners).is_empty());
+        let long_round = self.inquiries.long_round.filter(is_awaited);
+        long_round
+            .map_or(Time::NEVER, |(filled_at, moved_at)| filled_at + FRAME_GAP.max(filled_at - moved_at))
     }
 
     fn begin_rounds(&mut self, now: Time, store: &Store, links: &Links) {
         if now >= self.inquiries.holes_at {
-            let orphans = self.orphan_items(now, links);
+            let orphans =
+                self.orphan_items(now, links, HOLE_PAUSE.div_duration_f64(pause(links, 2)) as usize);
+            self.inquiries.long_round = (orphans.len() > 2 * ROUND_RANGES).then_some((now, now));
             let holes = self.holes(now, links).map(|name| (name, 0)).chain(self.undated_questions());
             let holes = holes.map(|(name, hops)| PastItem::Hole(name, hops));
             let items = holes.chain(self.handover_items(now, links)).chain(orphans).collect();

@@ -19,7 +19,9 @@ use super::feed::Feed;
 use super::past::PATIENCE;
 
 /// The most ranges that a round of [inquiries](super::inquiries) calls alive, and dead.
-const ROUND_RANGES: usize = 4;
+pub(super) const ROUND_RANGES: usize = 4;
+/// The same where there is air, while a neighbour may not have heard of them all.
+const MOST_ROUND_RANGES: usize = 32;
 /// A neighbour is taken to have heard of all ranges once they have been named so often.
 const LAPS: usize = 3;
 /// Of more missed ranges, the newest are forgotten. Those are a busy key's, and soon replaced at every holder.
@@ -31,6 +33,8 @@ pub struct Orphans {
     pub(super) known: RangeSet<u64>,
     called_dead: RangeSet<u64>,
     known_turns: Rotation,
+    /// For how many more rounds they count as news, since there have been new ones.
+    news_rounds: usize,
     /// What neighbours have lately called alive, and until when nobody may call that dead.
     alive: RangeSet<u64>,
     alive_until: Time,
@@ -50,13 +54,13 @@ struct Rotation {
 }
 
 impl Rotation {
-    fn take(&mut self, now: Time, parts: &RangeSet<u64>) -> Vec<Range<u64>> {
+    fn take(&mut self, now: Time, parts: &RangeSet<u64>, most: usize) -> Vec<Range<u64>> {
         self.taken_at = now;
         if self.next == 0 || !parts.overlaps(&(self.next..u64::MAX)) {
             self.laps.rotate_left(1);
             (self.next, self.laps[LAPS]) = (0, now);
         }
-        let named: Vec<_> = parts.overlapping(self.next..u64::MAX).take(ROUND_RANGES).cloned().collect();
+        let named: Vec<_> = parts.overlapping(self.next..u64::MAX).take(most).cloned().collect();
         self.next = named.last().map_or(0, |last| last.end);
         named
     }
@@ -143,6 +147,9 @@ impl Feed {
         if now >= self.orphans.alive_until {
             self.orphans.alive.clear();
         }
+        if self.orphans.known.iter().any(|parts| before.gaps(parts).next().is_some()) {
+            self.orphans.news_rounds = LAPS;
+        }
         if self.has_writer_near(links) { RangeSet::new() } else { &before & &self.orphans.known }
     }
 
@@ -165,8 +172,8 @@ impl Feed {
 }
 
 impl Urgent {
-    /// What a round of inquiries says of orphans.
-    pub(super) fn orphan_items(&mut self, now: Time, links: &Links) -> Vec<PastItem> {
+    /// What a round of inquiries says of orphans. The air allows for so many `ranges` of each kind.
+    pub(super) fn orphan_items(&mut self, now: Time, links: &Links, ranges: usize) -> Vec<PastItem> {
         let mut due = [Vec::new(), Vec::new()];
         for (index, feed) in self.feeds.iter_mut().enumerate().filter(|(_, feed)| feed.is_lasting) {
             let parts = match feed.is_latest {
@@ -191,7 +198,11 @@ impl Urgent {
                 end,
                 is_alive,
             };
-            items.extend(turns.take(now, &parts).into_iter().map(item));
+            let is_news = is_alive && orphans.news_rounds > 0
+                || !links.neighbours.iter().all(|node| turns.have_reached(links, node));
+            orphans.news_rounds = orphans.news_rounds.saturating_sub(is_alive.into());
+            let most = if is_news { ranges.clamp(ROUND_RANGES, MOST_ROUND_RANGES) } else { ROUND_RANGES };
+            items.extend(turns.take(now, &parts, most).into_iter().map(item));
         }
         items
     }

@@ -54,7 +54,8 @@ impl Urgent {
     pub fn due(&self, now: Time, links: &Links, audience: NodeSet) -> Due {
         let is_left = !(audience & self.hubs[links.radio].left(now)).is_empty();
         let release = if is_left { Time::NEVER } else { self.release_due() };
-        let soon = self.confirmations_due(links, audience).min(release);
+        let soon =
+            self.confirmations_due(links, audience).min(self.inquiries_due(links, audience)).min(release);
         let is_asked = self.questions[links.radio].is_open(audience);
         let mut due =
             Due { soon, fresh: Time::NEVER, repeat: Time::NEVER, hasty: Time::NEVER, is_asked, bytes: 0 };

@@ -1,5 +1,7 @@
 //! No value waits for another key's hole, which only its writer could fill.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rille_core::{Keys, Notice};
 use rille_log::SimDisk;
@@ -143,6 +145,43 @@ fn a_confirmed_value_spreads_although_it_has_been_called_dead_for_a_successor_th
             assert!(team.read(node, kind, Keys::One("mast".into())).in_step, "n{node}");
         }
     }
+}
+
+#[test]
+fn many_values_that_have_been_called_dead_spread_soon() {
+    let versions = |team: &mut Script, node, kind| -> BTreeMap<String, u64> {
+        let values = team.read_each(node, kind, Keys::Prefix { prefix: String::new(), from: None });
+        values.records.into_iter().map(|record| (record.key, record.version)).collect()
+    };
+    let mut seconds = Vec::new();
+    for (seed, broadcast) in (0..6).zip([true, false].into_iter().cycle()) {
+        let (mut team, kind) = team(4, broadcast, Policy::Latest, 3600);
+        change(&mut team, |team| team.radio.mtu = 250);
+        team.group(&[0, 1]);
+        for key in 0..200 {
+            team.write(0, kind, &key.to_string(), b"first");
+            (0..5).for_each(|_| team.step());
+        }
+        team.run(2);
+        let mut random = rand_pcg::Pcg64::seed_from_u64(seed);
+        for number in 0..200 {
+            let (key, bytes) = (random.random_range(0..200), [20, 20, 2000][random.random_range(0..3)]);
+            team.call_write(0, kind, &[(&key.to_string(), &noise(number, bytes))]).ok();
+            play(&mut team, 26, |from, to, _| from * to == 0 && random.random_bool(0.15));
+        }
+        team.group(&[]);
+        team.run(3);
+        let mut newest = BTreeMap::new();
+        for (key, version) in (1..4).flat_map(|node| versions(&mut team, node, kind)) {
+            newest.entry(key).and_modify(|most: &mut u64| *most = version.max(*most)).or_insert(version);
+        }
+        team.group(&[1, 2, 3]);
+        seconds.push((1..=90).find(|_| {
+            team.run(1);
+            (1..4).all(|node| versions(&mut team, node, kind) == newest)
+        }));
+    }
+    assert!(seconds.iter().all(|took| took.is_some_and(|took| took <= 16)), "{seconds:?}");
 }
 
 #[test]
