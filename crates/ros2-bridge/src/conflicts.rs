@@ -1,11 +1,12 @@
-//! The robot's messages that an earlier deletion hides.
+//! Tells of the robot's messages that an earlier deletion hides.
 //!
 //! A node that has not heard of a teammate's disk fault writes versions below that one's deletions. Reads show such a value as a
-//! conflict, and no subscriber gets it until it is written again.
+//! conflict, and no subscriber gets it. The bridge does not write it again, since that would also beat a later deletion which its
+//! node has yet to hear of.
 
 use std::time::Duration;
 
-use rille_client::{Change, Client, Error, Record, clock};
+use rille_client::{Change, Client, Error};
 use tokio::time::sleep;
 
 use crate::latches;
@@ -13,51 +14,40 @@ use crate::routes::Route;
 
 /// How often the route's count of conflicts is looked at.
 const PAUSE: Duration = Duration::from_secs(1);
-/// How often the topic is read while that count stays the same. One conflict may have ended as another began.
-const RECHECK: Duration = Duration::from_secs(30);
 
-/// The count at the last read of a topic, and when that was.
-#[derive(Default)]
-pub struct Conflicts(u64, Duration);
-
-impl Conflicts {
-    /// Waits until the topic may have a new one.
-    pub async fn suspected(&self, route: &Route) {
-        let is_due = |count| count > 0 && (count != self.0 || clock::now() >= self.1 + RECHECK);
-        loop {
-            sleep(PAUSE).await;
-            if is_due(route.conflicts.get()) {
-                return;
+/// Reads the topic whenever that count has changed. Never returns.
+pub async fn watch(client: &Client, route: &Route, me: &str) {
+    let (mut count, mut was_hidden) = (0, false);
+    loop {
+        sleep(PAUSE).await;
+        let present = route.conflicts.get();
+        if present != count
+            && let Ok(is_hidden) = is_hidden(client, route, me).await
+        {
+            if is_hidden && !was_hidden {
+                let topic = &route.topic;
+                tracing::warn!(
+                    "an earlier deletion hides a message of {topic}, after a disk fault; publish it again"
+                );
             }
+            (count, was_hidden) = (present, is_hidden);
         }
-    }
-
-    /// Notes that the topic has none left.
-    pub fn settle(&mut self, route: &Route) {
-        *self = Self(route.conflicts.get(), clock::now());
     }
 }
 
-/// What `me` has to write again: its hidden messages, and then its newer ones, since teammates publish in the order of versions.
-pub async fn hidden(client: &Client, route: &Route, me: &str) -> Result<Vec<latches::Change>, Error> {
-    let place = |it: &Record| latches::place(&route.topic, &it.key).filter(|_| it.id.origin == me);
+async fn is_hidden(client: &Client, route: &Route, me: &str) -> Result<bool, Error> {
     let mut scan = client.scan(&route.kind, &route.topic).each_origin(true);
-    let mut messages = Vec::new();
     while let Some(page) = scan.next_page().await? {
-        for conflict in page.conflicts {
-            // One that loses only to a teammate's value is still published.
-            if let Change::Value(record) = conflict
-                && !page.records.iter().any(|it| it.key == record.key && it.id.origin == me)
-            {
-                messages.push((record, true));
-            }
+        // One that loses only to a teammate's value is still published.
+        let is_shown = |key: &str| page.records.iter().any(|it| it.key == key && it.id.origin == me);
+        let is_hidden = |conflict: &Change| {
+            matches!(conflict, Change::Value(it) if it.id.origin == me && !it.payload.is_empty())
+                && latches::place(&route.topic, conflict.key()).is_some()
+                && !is_shown(conflict.key())
+        };
+        if page.conflicts.iter().any(is_hidden) {
+            return Ok(true);
         }
-        messages.extend(page.records.into_iter().map(|record| (record, false)));
     }
-    messages.retain(|(record, _)| place(record).is_some() && !record.payload.is_empty());
-    messages.sort_by_key(|(record, _)| record.version);
-    let change = |(record, _): (Record, bool)| {
-        Some(latches::Change { place: place(&record)?, payload: record.payload, ..Default::default() })
-    };
-    Ok(messages.into_iter().skip_while(|(_, is_hidden)| !is_hidden).filter_map(change).collect())
+    Ok(false)
 }

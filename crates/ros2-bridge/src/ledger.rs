@@ -217,12 +217,13 @@ impl<'a> Ledger<'a> {
         let after = self.client.replay([&self.route.kind], Start::Now).await?.token().to_bytes();
         // A stream ends with its boot, whereas a call would wait for the next.
         let (writer, mut receipts) = self.client.write_stream().await?;
-        if self.route.has_hidden_value() {
-            // A wrong guess knows no places, and writes over the first.
-            self.entries.saved.vacate(0);
-        }
         let mut positions = Positions::default();
-        positions.extend(batch.iter().filter_map(|waiting| waiting.change.position));
+        if self.route.has_hidden_value() {
+            // A wrong guess knows no places, and writes over the first. So the next run takes all histories anew, in their order.
+            self.entries.saved = Positions::default();
+        } else {
+            positions.extend(batch.iter().filter_map(|waiting| waiting.change.position));
+        }
         self.entries.open = Some(Attempt {
             after,
             boot: Some(self.client.status().await?.boot),

@@ -74,11 +74,6 @@ impl Positions {
         self.known.iter().rev().copied()
     }
 
-    /// Notes that a place no longer has its publisher's message.
-    pub fn vacate(&mut self, place: usize) {
-        self.known.iter_mut().for_each(|known| _ = known.place.take_if(|it| *it == place));
-    }
-
     pub fn advance(&mut self, mut position: Position) {
         let known = self.known.iter().position(|known| known.publisher == position.publisher);
         if let Some(known) = known.and_then(|index| self.known.remove(index))

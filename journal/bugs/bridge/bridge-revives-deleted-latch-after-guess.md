@@ -6,8 +6,9 @@
 
 **Cause.** After a wrong guess the bridge removed the topic's ledger, which earlier runs with the true type had kept too. So the publisher's history looked new.
 
-**Fix.** The ledger stays. If a run writes under a wrong guess, it notes that this has replaced the first publisher's message.
+**Fix.** The ledger stays, unless a run writes under the wrong guess. That replaces the first publisher's message, so all histories are then taken anew.
+My first fix forgot only that one publisher's place. A model tester showed that teammates then ended on the older of two publishers' maps.
 
-**What is left.** That first message is then written again, even if it had been deleted. This takes a second publisher that sends during the guess.
+**What is left.** After such a write, the other publishers' messages come back even if they had been deleted. Writing to the publisher's own place would spare them, but the guess keeps only one message, and the others' would then follow it.
 
-**Test.** `bridge-revives-deleted-latch-after-guess`.
+**Test.** `bridge-revives-deleted-latch-after-guess`, and `bridge-ends-on-older-publisher-after-guess`, whose `--deleted` is expected to fail.

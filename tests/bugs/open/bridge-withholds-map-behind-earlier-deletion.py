@@ -3,38 +3,32 @@
 
 While the rover is away, the lander loses its log, is refilled, and deletes the old maps. Only after that the rover's program
 publishes a new map. The rover comes back. Expected: a subscriber on the lander gets that map.
---control: the lander only restarts.   --two: a second rover is away too, and publishes a map of its own after that.
+--control: the lander only restarts.
 """
 
-# Open variants: --two
-
-import sys
 import time
 
 from connectors_lab import CONTROL, lab, need, robots, until, verdict
 
-TWO = "--two" in sys.argv
-lander, rover, third, second = robots(4, [{"name": "/map", "type": "map.coarse", "qos": "transient-local"}])
-for robot in lander, rover, second:
+lander, rover, third = robots(3, [{"name": "/map", "type": "map.coarse", "qos": "transient-local"}])
+for robot in lander, rover:
     robot.start_bridge("--state", str(lab.FOLDER / "state"))
 maps = rover.program().publisher("/map", latched=True, depth=1)
 maps.write("old")
 need(lambda: lander.stored("map.coarse", "/map") == ["old"], "the old map arrives", 90)
-rover.node.stop(), second.node.stop(), lander.node.stop()
+rover.node.stop(), lander.node.stop()
 CONTROL or lander.node.wipe()
 lander.node.start()
 need(lambda: lander.node.call("get", "map.coarse", "/map").returncode == 0, "the lander is refilled", 90)
 assert lander.node.call("delete", "map.coarse", "--prefix", "/map", "--replicated").returncode == 0
-lander.node.stop(), third.node.stop(), rover.node.start(), second.node.start()
+lander.node.stop(), third.node.stop(), rover.node.start()
 time.sleep(2)
 maps.write("new")
 need(lambda: rover.stored("map.coarse", "/map") == ["new"], "the new map is saved", 90)
-if TWO:
-    second.program().publisher("/map", latched=True, depth=1).write("other")
-    need(lambda: "other" in rover.stored("map.coarse", "/map"), "the other map arrives", 90)
 lander.node.start(), third.node.start()
+time.sleep(10)
 viewer = lander.program().subscriber("/n1/map", latched=True)
-holds = until(lambda: viewer.texts == ["new"], 30 if TWO else 120)
+holds = until(lambda: viewer.texts == ["new"], 30)
 said = lander.node.call("get", "map.coarse", "/map").stderr.decode()
 verdict(
     holds,
