@@ -1110,7 +1110,7 @@ A model that had written none of these played each on more seeds, on 16cb99f1.
 | Shapers | In 36 seeds each, bursts had 1 and 0 late, the bridges of 1 Mbit/s none, and that of 300 kbit/s 3. Single runs had down to 4.45 Mbit/s, against a limit of 5. | Eight late in three seeds was far too many. The goodput could fail by chance. | Twelve seeds share those eight. The faster bridges get one in twelve for none in three, which catches any rate above 0.07 a run more often. Goodput needs a mean of 5.8, and 3.5 in each run. |
 | The returning rover | No dip in 24 runs. | The limit let every run dip. | At most one of twelve may, to the same 650 kbit/s. |
 | A short pause | One seed of 24 measures 151 kbit/s, with and without the pause. The others have 142. | The first limit of 150 was wrong, and 170 allowed two more steps. | Under 152. |
-| `e2fsck`'s refusals | 338cd33d had 7 in 318 cuts and 1 in 307, and **passed the script both times**. 16cb99f1 had none in 312. | The easing could hide the bug. | Two in a run. The variant `--large-inodes` shows the loss itself: 338cd33d lost findings twice in 46 cuts. |
+| `e2fsck`'s refusals | 338cd33d had 7 in 318 cuts and 1 in 307, and **passed the script both times**. 16cb99f1 had none in 312. | The easing could hide the bug. | Two in a run. The variant `--large-inodes` shows the loss itself: 338cd33d lost findings twice in 46 cuts. The mended build passed it ten times of ten. |
 | The endings' rule | The first form fails where a completion is saved on a backup that was put back unnoticed, for a grant that is over. | That case is right, but the easing also skipped endings that were only asked for before the recovery, and saved after it. | Only an ending that was saved before the recovery is exempt, with its repeats. Three new openings begin there. The deep searches pass. |
 | A slow mesh | In 480 seeds, 169 were late at the declared rate and 141 at the measured one. A seed's difference has a deviation of 1.4. | A change in the order of events failed it about once in four, with nothing worse. | 960 pairs, and three standard errors. By that deviation, half as many late again is caught three times in four, where the first 24 seeds caught it twice in three. The goodput's limit rises from 0.9 to 0.93. |
 
@@ -1154,3 +1154,22 @@ A sixteenth now allows 10, or 15 for `networks`, in at most two seeds. The regre
 
 It has guests, a second radio, deleted prefixes, backups of running nodes, revisions, `"auto"` and fast unicast, in two rounds of about 160 s in all. `--busy` leaves out each rule that rests on a time.
 It passed its first 15 runs, nine on CI's seed, at loads of 20 to 55 on 32 cores. Its disks have 32 MiB, since claims on full ones have taken longer than a round may. The first audit keeps the full disks.
+
+## Open scenarios that did not show
+
+Of the open scenarios, 37 did not show their bug on 16cb99f1. `copies-61` has since been cured, and is a regression. Others were played on 7c2bc360 with the seeds that follow their own. **None of them is known to be cured**, so each keeps its row.
+
+| verdict | scenario: runs that showed it, and what to add to its seed |
+| --- | --- |
+| Still open, and needs that seed | `refused-with-air-to-spare`: 7 of 15, +2. `refused-beside-further-radio`: 3 of 15, +1. `slow-change-after-disk-faults`: 2 of 15, +8. `everything-173126`: 1 of 6, +4. `everything-200074`: 2 of 6, +2. `guests-201094`: 1 of 7, +1. `networks-160007`: 2 of 3, +2. `networks-200079`: 4 of 6, +3. `radios-112001027`: 2 of 6, +1. `slow-radio-passes-for-hops`: 2 of 6, +1. |
+| Not shown in 3 to 14 runs, which is too few for a rare fault. It needs a new case. | `detours-111036737`, `disks-211414`, `docks-111003282`, `keys-111019460`, `large-111010208`, `large-111021723`, `networks-250427`, `prefixes-7350350`, `refused-after-flood`, `roles-111036193`, `room-108004261`, `room-150013`, `room-95702208`, `slow-meeting-hides-deletion` |
+| Not played on other seeds, as each run takes 12 s or more | `everything-33`, `everything-111008076`, `everything-111023051`, `hops-112003556`, `keys-111043442`, `keys-8901020`, `large-108004445`, `large-112001000`, `messages-111010157`, `messages-95503753`, `radios-111043225`, `roles-111039253` |
+
+The files keep their seeds, since the next change of the scheduler would hide the new ones too. Letting each play more seeds would fail the tests, as four of those runs had other faults. None is traced:
+
+| run | fault |
+| --- | --- |
+| `everything-173126`, +2 | A release is refused for want of room, on a disk that other files have filled. The simulator allows no such refusal, and the claims' protocol does. |
+| `everything-200074`, +1 | A time-sensitive record has a mark without a fault, and the checker does not put that down to missed boots. |
+| `large-111021723`, +14 | A wait never ends. |
+| `networks-200079`, +2 | A record expires unreplicated beside a neighbour. |
