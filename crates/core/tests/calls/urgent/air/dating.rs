@@ -309,6 +309,25 @@ fn boots_that_never_reach_a_witnesss_disk_do_not_replace_one_that_has() {
     }
 }
 
+#[test]
+#[should_panic = "a witness dates only the boots that its disk knows"]
+fn a_witness_that_has_lost_its_disk_and_kept_its_clock_dates_records() {
+    let (mut team, kind) = team(2, true, Policy::All, 600);
+    super::copies::confirm(&mut team, kind, "", b"steep");
+    team.group(&[]);
+    team.disks[1] = rille_log::SimDisk::new(9);
+    team.restart_process(1);
+    team.restart(0);
+    team.group(&[0, 1]);
+    team.run(30);
+    assert_eq!(team.export(0, kind), records(["steep"]));
+    assert_eq!(
+        team.history(1, kind),
+        records(["steep"]),
+        "a witness dates only the boots that its disk knows"
+    );
+}
+
 /// Why the writer's later records do not wait for those that it cannot date.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Earlier {
