@@ -82,6 +82,7 @@ A rover and a lander have met with right clocks at time 0, and have parted.
 2. The rover restarts at once, and writes at minute 0. At minute 20 the lander deletes, and restarts at once. They meet, and both clocks read 20.
 
 Each node has the same disk, the same readings of both its clocks and the same frames in both. The write is later in the first, and earlier in the second.
+A second model agreed, and showed on real nodes that any standstill will do that is longer than the write came after the deletion.
 To keep it in both would keep an absent rover's earlier writes after any restart, also with right clocks, and so their room.
 
 ## What is left

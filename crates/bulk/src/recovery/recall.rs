@@ -4,7 +4,7 @@
 //! skips them once every keeper has signed, and no timer stands in for that. A node that holds their start says so instead.
 //! Those between the two then need again what they have pruned or skipped, and carry it, across sleeps too.
 //!
-//! An observer that no `to` names recalls only what a voter or member lacks too, and waits for no absent signer.
+//! An observer that no `to` names recalls only what a voter or member lacks too, and waits for no node that is out of reach.
 //!
 //! A node that is a copy for an absent teammate, by its role or as a custodian, fetches in the same way what it passed before it was one.
 //!
@@ -69,7 +69,10 @@ impl Recall {
         let origin = NodeSet::of(store[self.run].name.origin) & store.awaited();
         let needed = match store.is_guest() && !store.is_carried(self.run) {
             true if store.named_observers(self.run).contains(store.me) => store.keeping_for_me(self.run),
-            true => (store.keepers(self.run) | origin) - store.out_of_reach(),
+            true => {
+                let holders = self.holders & store.awaited();
+                return (store.keepers(self.run) | origin | holders) - store.out_of_reach() - self.signed;
+            }
             false => store.keepers(self.run) | origin,
         };
         (needed | (self.holders & store.awaited())) - self.signed

@@ -1095,6 +1095,26 @@ fn an_observer_behind_a_full_one_gets_what_their_writer_keeps_for_an_absent_memb
 }
 
 #[test]
+fn an_observer_whose_writer_dies_during_its_recall_gets_a_gap_and_what_its_neighbour_has() {
+    for got in [1, 10] {
+        let mut team = behind_a_full_observer(4);
+        let (subscription, _) = team.subscribe(2, ALL, Start::Now);
+        let (last, mut events) = (team.write(0, ALL, "", b"last").id, Vec::new());
+        team.run(5);
+        team.group(&[0, 1, 2]);
+        while events.len() < got {
+            team.step();
+            events.extend(team.drain(2, subscription));
+        }
+        team.group(&[1, 2]);
+        team.run(90);
+        events.extend(team.drain(2, subscription));
+        assert!(events.iter().any(|event| event.record.is_none()), "the recall had ended");
+        assert_eq!(events.pop().and_then(|event| event.record).map(|record| record.id), Some(last), "{got}");
+    }
+}
+
+#[test]
 #[should_panic = "it asks only those in reach"]
 fn an_observer_behind_a_full_one_waits_for_an_absent_writer() {
     let mut team = behind_a_full_observer(4);
