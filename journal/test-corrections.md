@@ -1077,15 +1077,10 @@ These were written with their changes, and eased before any was released. `a_slo
 The new test of a yard with hidden nodes went from 5 to 3.7 Mbit/s when two steps were taken out; the old code has 3.2. The tests of shapers allow 8 late records of 2,700, which is a known issue. That of the returning rover allows a dip to 650 kbit/s, and that of a pause 170 kbit/s for 151.
 `power-cut-after-new-checkpoint-loses-records-without-journal` gained a limit on `e2fsck`'s refusals, first none and then one cut in twenty. A second model holds that two in a run would do.
 
-## An observer that skips later
-
-The set-up of `a_promoted_observer_confirms_a_record_only_with_all_that_a_member_lacks_before_it` gave an observer 30 s to skip what its neighbour had pruned. It now [recalls that](bugs/room/copies-64.md) while it knows a way to the writer, which outlasts the link by about as long.
-So it gets 70 s. The set-up still asserts that it has skipped, and the rest is the same.
-
 ## A deleter that sleeps
 
 `slow-clocks-writes-still-vanish --deleter-sleeps` set the deleter's clock back by 10 s without letting that time pass. A node [now notices that](slow-clocks.md#later-mends) for as long as the deletion is in its future, so the script's result came to depend on the host's speed.
-The deleter now does sleep for those 10 s, which is the case that stays open. The first form is `later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind`, which passes.
+The deleter now does sleep for those 10 s, which is the case that stays open. The first form is `later_writes_are_kept_though_the_deleters_clock_falls_as_far_behind`, which passes. A second model read it, and found it as strict.
 
 ## Waits for a pruned record after a disk fault
 

@@ -1,16 +1,21 @@
-# An observer gets a gap for records that their writer still has
+# An observer gets a gap for records that their writer still has (open)
 
 **Found by** a model tester, in the swarm.
 
 **How it showed.** In a simulated line, a member was cut off while the writer sent images. The near observer filled its 4 MiB and pruned. The observer behind it, which was in no `to`, was told of a needless gap.
 
-**Cause.** A full observer prunes what a keeper in reach has (`passed_by_observer`), and the observer behind it skipped that. Only an observer that `to` names recalled.
+**Cause.** A full observer prunes what a keeper in reach has (`passed_by_observer` in `crates/store/src/room/passing.rs`), and the observer behind it skips that. Only an observer that `to` names recalls (`skip_pruned`). In `copies-64` the far one had been full for 27 s, and skipped four stretches once it had room.
 
-**Fix.** Any observer recalls while a voter or member lacks the bytes (`is_kept_for_keeper`). At first it also had to know of none that had pruned them, which left the gap behind an observer that had been promoted since. It waits only for those in reach. At first it also waited for an absent node that had said that it held the bytes. A model tester showed that a writer which died then stopped the stream for good.
-While it has no room itself it ends its recall and skips nothing. Otherwise one with an unread cursor would stop the observers on its way.
+**Not built.** If the near observer waited for it, one with an unread cursor would stop the other for as long as the member is away.
 
-**Cost.** While a far observer recalls, a full one on its way prunes nothing, and so gets new records no faster than the far one.
+**Built and taken out.** In 52a4ca17 and f19e3ed6 any observer recalled what a voter or member still lacked, and ended that while it had no room itself. That cured the test below and `copies-64`, and 260 swarm seeds of `copies` and `guests` had no objection. A model tester then found three stalls on real nodes:
 
-**What is left.** If no holder stays in reach, the observer skips. A new observer cannot tell a member that lacks the bytes from one whose acknowledgement it has yet to hear, so it could wait for a dead writer without need.
+| case | before | with the recall |
+| --- | --- | --- |
+| The writer dies during the recall | A gap, and the later records | The stream stops. 50439dbb mended that. |
+| The far observer is in reach for 3 s of every 15 | It got up to image 96 of 114 | It got none, since each contact began the recall anew. |
+| The far observer has a faint link | The near one was up to 2 images behind | It was up to 56 behind, since a node prunes nothing while it fetches recalled bytes. |
 
-**Tests.** `an_observer_behind_a_full_one_gets_what_their_writer_keeps_for_an_absent_member`, `an_observer_whose_writer_dies_during_its_recall_gets_a_gap_and_what_its_neighbour_has`, `an_observer_that_its_cursor_has_filled_stops_no_other_and_later_has_no_gap`, and the scenarios `copies-61` and `copies-64`.
+Stalled live views are worse than a rare gap on a node that is promised only what has not been pruned. A cure must fetch behind the live stream, and without holding up the pruning on the way.
+
+**Test.** `an_observer_behind_a_full_one_gets_what_their_writer_keeps_for_an_absent_member` is expected to fail, as are `copies-64.toml` and `copies-61.toml` in `crates/sim/tests/open`.

@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rille_log::RunNo;
-use rille_store::Store;
 use rille_types::{NodeId, Role, Time};
 use rille_wire::Ancestry;
 
@@ -111,7 +110,8 @@ impl Bulk {
             |node: NodeId| view.nodes[node.index()].pruned <= prefix && !cx.store.refuses(no, prefix, node);
         match self.holes.stands(cx.now, no) {
             true => {
-                is_refused(cx, no) && !cx.suppliers(no).is_empty()
+                let is_refused = cx.store.limit(no).is_some_and(|limit| limit <= prefix);
+                is_refused && !cx.suppliers(no).is_empty()
                     || (view.spread.at(prefix).done & cx.suppliers(no) & cx.store.owed_to(no))
                         .iter()
                         .any(sends)
@@ -138,16 +138,9 @@ impl Bulk {
             }
         };
         let pruned = run.prefix()..nodes.iter().map(|node| node.pruned).max().unwrap_or(0);
-        let is_kept = is_kept_for_keeper(cx.store, no);
         let gone = match () {
             () if pruned.is_empty() || run.ancestry == Ancestry::Unknown => None,
             () if is_owed => self.recall(cx, no, pruned),
-            // The nodes on the way would keep the bytes for it, and could take no others.
-            () if is_kept && is_refused(cx, no) => {
-                self.end_recall(cx, no);
-                None
-            }
-            () if is_kept => self.recall(cx, no, pruned),
             () => self.pruned_by_suppliers(cx, no),
         };
         gone.map(|gone| self.give_up(cx, no, gone, "the teammates have pruned these bytes")).is_some()
@@ -222,20 +215,6 @@ impl Bulk {
         holders.iter().all(|node| cx.store.refuses(no, offset, node))
             && (origin == cx.store.me || cx.store.retired.contains(origin))
     }
-}
-
-/// Whether a voter or member lacks the next bytes that an observer reads. Those of them that hold the bytes then keep them.
-fn is_kept_for_keeper(store: &Store, no: RunNo) -> bool {
-    store.role() == Role::Observer
-        && store.has_records(no)
-        && !store.is_carried(no)
-        && !store.is_for_askers(no)
-        && store.acked_by_all(no) <= store[no].prefix()
-}
-
-/// Whether this node has no room for the next bytes of a run.
-fn is_refused(cx: &Context, no: RunNo) -> bool {
-    cx.store.limit(no).is_some_and(|limit| limit <= cx.store[no].prefix())
 }
 
 /// Whether a teammate in range has other terms for the type of an `all` run, as while a team file is being handed out.

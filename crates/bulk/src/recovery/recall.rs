@@ -4,8 +4,6 @@
 //! skips them once every keeper has signed, and no timer stands in for that. A node that holds their start says so instead.
 //! Those between the two then need again what they have pruned or skipped, and carry it, across sleeps too.
 //!
-//! An observer that no `to` names recalls only what a voter or member lacks too, and waits for no node that is out of reach.
-//!
 //! A node that is a copy for an absent teammate, by its role or as a custodian, fetches in the same way what it passed before it was one.
 //!
 //! Only the asker begins a round, and the highest round wins. It ends one by signing for everybody.
@@ -68,11 +66,7 @@ impl Recall {
     fn awaited(&self, store: &Store) -> NodeSet {
         let origin = NodeSet::of(store[self.run].name.origin) & store.awaited();
         let needed = match store.is_guest() && !store.is_carried(self.run) {
-            true if store.named_observers(self.run).contains(store.me) => store.keeping_for_me(self.run),
-            true => {
-                let holders = self.holders & store.awaited();
-                return (store.keepers(self.run) | origin | holders) - store.out_of_reach() - self.signed;
-            }
+            true => store.keeping_for_me(self.run),
             false => store.keepers(self.run) | origin,
         };
         (needed | (self.holders & store.awaited())) - self.signed
@@ -128,16 +122,6 @@ impl Bulk {
         );
         self.teller.hasten(cx.now, cx.links.neighbours);
         None
-    }
-
-    /// Ends this node's recall of a run's bytes, if it has one.
-    pub(super) fn end_recall(&mut self, cx: &Context, no: RunNo) {
-        let own = self.recalls.known.get_mut(&key_of(cx.store, no, cx.store.me));
-        if let Some(own) = own.filter(|own| own.fact.run == no && !own.fact.signed.contains(cx.store.me)) {
-            own.fact.signed |= cx.store.schema.team.everyone();
-            own.retell();
-            self.teller.hasten(cx.now, cx.links.neighbours);
-        }
     }
 
     pub(crate) fn take_recall(&mut self, cx: &mut Context, from: NodeId, item: &RecallItem) {

@@ -1072,85 +1072,17 @@ fn an_observer_that_is_full_for_an_absent_member_goes_on_forwarding_and_later_se
     assert_eq!(count_arrivals(&mut team, 3, subscriptions[1], 120), 60);
 }
 
-/// A line of a writer, a small observer that has pruned for an absent member, and further observers, the last of which has been away.
-fn behind_a_full_observer(size: usize) -> Script {
-    let mut roles = vec![Observer; size];
-    (roles[0], roles[size - 1]) = (Voter, Member);
-    let mut team = line_with_small_second(&roles);
-    team.group(&Vec::from_iter(0..size - 2));
+#[test]
+#[should_panic = "it skips what its neighbour has pruned"]
+fn an_observer_behind_a_full_one_gets_what_their_writer_keeps_for_an_absent_member() {
+    let mut team = line_with_small_second(&[Voter, Observer, Observer, Member]);
+    team.group(&[0, 1]);
     (0..60).for_each(|_| _ = team.write(0, ALL, "", &[1; 100_000]));
     team.run(80);
-    assert!(team.history(1, ALL).contains(&None), "it has pruned nothing");
-    team
-}
-
-#[test]
-fn an_observer_behind_a_full_one_gets_what_their_writer_keeps_for_an_absent_member() {
-    for size in [4, 5] {
-        let mut team = behind_a_full_observer(size);
-        let (subscription, _) = team.subscribe(size - 2, ALL, Start::Now);
-        team.group(&Vec::from_iter(0..size - 1));
-        assert_eq!(count_arrivals(&mut team, size - 2, subscription, 120), 60, "{size}");
-    }
-}
-
-#[test]
-fn an_observer_whose_writer_dies_during_its_recall_gets_a_gap_and_what_its_neighbour_has() {
-    for got in [1, 10] {
-        let mut team = behind_a_full_observer(4);
-        let (subscription, _) = team.subscribe(2, ALL, Start::Now);
-        let (last, mut events) = (team.write(0, ALL, "", b"last").id, Vec::new());
-        team.run(5);
-        team.group(&[0, 1, 2]);
-        while events.len() < got {
-            team.step();
-            events.extend(team.drain(2, subscription));
-        }
-        team.group(&[1, 2]);
-        team.run(90);
-        events.extend(team.drain(2, subscription));
-        assert!(events.iter().any(|event| event.record.is_none()), "the recall had ended");
-        assert_eq!(events.pop().and_then(|event| event.record).map(|record| record.id), Some(last), "{got}");
-    }
-}
-
-#[test]
-#[should_panic = "it asks only those in reach"]
-fn an_observer_behind_a_full_one_waits_for_an_absent_writer() {
-    let mut team = behind_a_full_observer(4);
+    assert!(team.history(1, ALL).contains(&None), "the near one has pruned nothing");
     let (subscription, _) = team.subscribe(2, ALL, Start::Now);
-    team.group(&[1, 2]);
-    team.run(70);
     team.group(&[0, 1, 2]);
-    assert_eq!(count_arrivals(&mut team, 2, subscription, 120), 60, "it asks only those in reach");
-}
-
-#[test]
-fn an_observer_that_its_cursor_has_filled_stops_no_other_and_later_has_no_gap() {
-    let mut team = line_with_small_second(&[Voter, Observer, Observer, Member]);
-    give_budget(&mut team, 2);
-    let (far, _) = team.subscribe(2, ALL, Start::Cursor("slow".into()));
-    let (near, _) = team.subscribe(1, ALL, Start::Now);
-    team.group(&[0, 1, 2]);
-    for _ in 0..3 {
-        (0..50).for_each(|_| _ = team.write(0, ALL, "", &[1; 100_000]));
-        assert_eq!(count_arrivals(&mut team, 1, near, 80), 50);
-    }
-    let mut given = Vec::new();
-    for _ in 0..1500 {
-        team.run_lossy(100, 0, 0);
-        let events = team.drain(2, far);
-        if let Some(last) = events.last() {
-            let mut token = rille_core::Token::default();
-            token.0.insert(
-                (ALL, last.place.origin, last.place.boot),
-                rille_core::Mark { seq: last.place.seq, version: 0 },
-            );
-            team.nodes[2].set_cursor(team.now, "slow", Some(&token)).unwrap();
-        }
-        given.extend(events.into_iter().map(|event| event.record.is_some()));
-    }
-    assert_eq!(given, [true; 150]);
+    assert_eq!(count_arrivals(&mut team, 2, subscription, 120), 60, "it skips what its neighbour has pruned");
 }
 
 #[test]

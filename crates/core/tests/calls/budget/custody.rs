@@ -45,8 +45,7 @@ fn promoted(node: u8) -> (Script, Vec<rille_core::Receipt>) {
     assert!(stored(&team, 2, ALL) < COUNT / 2);
     if node == 3 {
         team.group(&[2, 3]);
-        // It skips once it knows no way to the writer.
-        team.run(70);
+        team.run(30);
         assert!(team.history(3, ALL).contains(&None));
     }
     team.group(&[0, node.into()]);
