@@ -146,6 +146,7 @@ and [six-crates](six-crates.md) why the protocol is cut as it is.
 | [floods](floods.md) | What should nodes do on a mesh that repeats each broadcast? |
 | [hubs](hubs.md) | How do many writers share a radio without broadcast? |
 | [auto-start](auto-start.md) | What is sent while a radio's rate is unknown, or has just fallen? |
+| [regressions-of-speed](regressions-of-speed.md) | What did the work on the air make worse than 0.8.0, and what cured it? |
 | [auto-evidence](auto-evidence.md) | For which channel, listener and burst does a measured rate count? |
 | [paths](paths.md) | Which address and interface does a frame take? | The way back, and every other in turn until the teammate hears it. |
 | [addresses](addresses.md) | How do IPv6, host names and unlisted nodes work? |

@@ -1,6 +1,6 @@
 # Floods
 
-All figures are simulated unless stated, and the scenarios are model-written. Shares are picture / delivered, in percent, and late records are of three seeds together.
+[Later changes](regressions-of-speed.md#meshes) ask for more evidence, and let a finding age. All figures are simulated unless stated, and the scenarios are model-written. Shares are picture / delivered, in percent, and late records are of three seeds together.
 
 ## The problem
 A mesh that routes repeats each broadcast at every radio, and nodes charged it as one frame. On nine nodes at 3 Mbit/s ("the vineyard", `crates/sim/tests/timely/flooded-mesh.toml`), 0.8.0 had 31 / 6 with 611 late.

@@ -1,6 +1,6 @@
 # The air among hidden nodes
 
-All figures are of `rille sim`. Shares are picture / delivered, in percent.
+[Later changes](regressions-of-speed.md) cured the costs that are named here, and took the first scouts out again. All figures are of `rille sim`. Shares are picture / delivered, in percent.
 
 ## The problem
 On ad hoc Wi-Fi with hidden nodes, unicast is 5 to 48 times as fast as broadcast, yet 0.8.0 gave broadcasts of bulk 46% of the time and pipes 13.

@@ -77,6 +77,8 @@ pub struct Session {
     pub since: Time,
     /// Since when it has been heard.
     pub heard_since: Time,
+    /// The same, but for breaks that were too short for it to have been elsewhere.
+    pub present_since: Time,
 }
 
 impl Session {
@@ -115,6 +117,7 @@ impl Session {
             hears: NodeSet::EMPTY,
             since: now,
             heard_since: now,
+            present_since: now,
         }
     }
 

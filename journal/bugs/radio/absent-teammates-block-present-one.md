@@ -13,6 +13,6 @@
 
 **A first form** went to one call in 3 s after 10 s of silence. A model tester showed that a link which was cut for 11 to 14 s then took up to 2.3 s to return, beside 124 absent teammates.
 
-**Cost.** Beside so many absent teammates, a link that was cut for minutes while its address stayed known can take 3 s to return.
+**Cost.** Beside so many absent teammates, a link that was cut for minutes while its address stayed known can take 3 s to return. That is open: `a_peer_that_was_cut_off_for_minutes_is_called_twice_a_second_on_a_crowded_socket`. A node cannot tell a call that waits for ARP from one that has left.
 
 **Test.** `tests/bugs/fixed/absent-teammates-block-present-one.py`, and `returning-teammate-waits-beside-absent-ones.py` beside it.

@@ -18,6 +18,9 @@ impl Node {
             match self.radios[radio].scheduler.poll_pipes(now, &self.links[radio])? {
                 PipeTurn::Bare(to, kind, bytes) => {
                     let mut draft = self.draft_direct(now, radio, to, kind);
+                    if matches!(kind, DirectKind::Answer(_)) {
+                        self.radios[radio].scheduler.fill_answer(now, &self.links[radio], to, &mut draft);
+                    }
                     draft.pad(bytes);
                     break (to, draft);
                 }
@@ -111,6 +114,7 @@ impl Node {
         self.counters.frames_received += 1;
         let scheduler = &mut self.radios[radio].scheduler;
         scheduler.pipes.hear(arrived, &scheduler.medium, envelope.sender, direct, bytes);
+        scheduler.take_pause(now, items);
         self.note_fed(radio, Some(envelope.sender), items, bytes);
         let (store, links) = (&mut self.store, &self.links);
         let mut cx = Context { now, store, links, radio: &links[radio], is_direct: true };

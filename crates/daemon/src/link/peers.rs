@@ -228,6 +228,17 @@ mod tests {
         assert_eq!([120, 420, 3000].map(|from| sent(&mut peer, from, true)), [60, 10, 2]);
     }
 
+    /// An open bug, which the known issues list.
+    #[test]
+    #[should_panic(expected = "calls in 6 s")]
+    fn a_peer_that_was_cut_off_for_minutes_is_called_twice_a_second_on_a_crowded_socket() {
+        let mut peer = Peer::new(&path(2).address.into());
+        peer.heard(Time::ZERO, Sender::Fresh(NodeId(1)), path(2));
+        let times = (3000..3060).map(|tenth| Time::ZERO + Duration::from_millis(100) * tenth);
+        let calls = times.filter(|now| peer.may_be_sent_to(*now, || true)).count();
+        assert!(calls >= 12, "{calls} calls in 6 s");
+    }
+
     /// Two hosts with two addresses on each of two interfaces, whose paths come and go. Each lists the other's first address.
     #[test]
     fn two_nodes_meet_and_stay_linked_whenever_a_listed_address_works_both_ways() {

@@ -20,6 +20,8 @@ const MOST_OVERSHOOT: f64 = 5.0;
 const WRONG_SHARE: f64 = 0.35;
 const RIGHT_SHARE: f64 = 0.75;
 const RIGHT_TARGETS: u32 = 3;
+/// Where waits scatter too much for single frames to be timed, they often grow by chance. The target then counts this many times.
+pub const UNSTEADY_TARGETS: u32 = 2;
 /// The lead of either kind counts up to this.
 const MOST_LEAD: i8 = 3;
 

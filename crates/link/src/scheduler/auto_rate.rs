@@ -34,6 +34,8 @@ const NOMINAL_SHARE: f64 = 0.97;
 /// Once a radio has proved faster, it is not taken for one of the nominal rate for this long. An access point, or a mesh that routes,
 /// is that slow on some ways and not on others.
 const FASTER_MEMORY: Duration = Duration::from_secs(600);
+/// For as long it is swift, once it has been measured at this multiple.
+const SWIFT_FACTOR: f64 = 2.5;
 /// A link counts as faster than the finding for this long after a frame has shown that.
 const FAST_MEMORY: Duration = Duration::from_secs(10);
 /// So does one whose samples say so by this lead.
@@ -46,6 +48,8 @@ const FAST_MICROS: i64 = 1000;
 const HELD_TIME: Duration = Duration::from_millis(100);
 /// For this long after a change of the rate, a neighbour may tell lags that are reckoned by the last.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+/// The next step of a rise comes within this time.
+const RISING_TIME: Duration = Duration::from_secs(8);
 
 pub struct AutoRate {
     nominal: Rate,
@@ -63,6 +67,10 @@ pub struct AutoRate {
     fast_until: Time,
     /// Until when the radio is known to be faster than the nominal rate on some way.
     faster_until: Time,
+    /// Until when a rise may have further steps.
+    rising_until: Time,
+    /// Until when it [is swift](Self::is_swift).
+    swift_until: Time,
     /// Until when frames may have been held up together with one that has waited long.
     held_until: Time,
     floor: RateFloor,
@@ -89,6 +97,8 @@ impl AutoRate {
             arrivals: PerNode::filled(Time::ZERO),
             fast_until: Time::ZERO,
             faster_until: Time::ZERO,
+            rising_until: Time::ZERO,
+            swift_until: Time::ZERO,
             held_until: Time::ZERO,
             floor: RateFloor::new(intervals.base_rate),
             ceiling: RateCeiling::new(size),
@@ -120,6 +130,21 @@ impl AutoRate {
         if self.heard_at < self.fast_until { Rate::MOST } else { self.rate() }
     }
 
+    /// Whether `node` goes by the same rate.
+    pub fn is_shared_with(&self, node: NodeId) -> bool {
+        self.findings.is_shared_with(node)
+    }
+
+    /// Whether the radio may be faster than the rate that it has just risen to.
+    pub fn is_rising(&self) -> bool {
+        self.heard_at < self.rising_until && self.rate() < Rate::MOST
+    }
+
+    /// Whether single frames have lately been measured at several times the nominal rate. Jitter or a hub seldom lets samples agree on that.
+    pub fn is_swift(&self) -> bool {
+        self.heard_at < self.swift_until
+    }
+
     /// The rate that measurements are held against.
     fn assumed(&self) -> Rate {
         if self.rate() == Rate::MOST { self.nominal } else { self.rate() }
@@ -148,7 +173,7 @@ impl AutoRate {
 
     /// Notes a fresh frame, which took `wait` longer than its sender's quickest. `slowdown`: what the measure for
     /// declared rates shows, which copes better with jitter. It needs a rate that is fixed.
-    pub fn hear(&mut self, links: &Links, heard: &Heard, wait: Duration, slowdown: f64) {
+    pub fn hear(&mut self, links: &Links, heard: &Heard, wait: Duration, slowdown: f64, flight: &Latency) {
         let gap = self.note_arrival(heard);
         if wait > HELD_TIME {
             self.held_until = heard.arrived + HELD_TIME;
@@ -159,6 +184,9 @@ impl AutoRate {
         if let Some(rate) = self.measure(links, heard, gap, wait).or(slowed)
             && !(self.broadcast && rate > self.assumed() && heard.arrived < self.held_until)
         {
+            if rate > self.nominal.times(SWIFT_FACTOR) {
+                self.swift_until = heard.arrived + FASTER_MEMORY;
+            }
             self.take_measure(links, rate);
         }
         for item in heard.items {
@@ -172,7 +200,7 @@ impl AutoRate {
                     );
                 }
                 Item::Schedule(Schedule::Lag { node, ticks }) if node == links.me => {
-                    self.take_way(links, Latency::one_way(ticks, links.least_lag(heard.from)));
+                    self.take_way(links, Latency::one_way(ticks, links.least_lag(heard.from)), flight);
                 }
                 Item::Mix(_) => self.trial.note_bulk(),
                 _ => {}
@@ -210,14 +238,24 @@ impl AutoRate {
     }
 
     /// Takes the `micros` that the quickest frames to and from a neighbour take beside their bytes' time at the present rate.
-    fn take_way(&mut self, links: &Links, micros: i64) {
-        let is_as_nominal = [self.rate(), links.intervals.top_rate] == [self.nominal; 2];
+    fn take_way(&mut self, links: &Links, micros: i64, flight: &Latency) {
+        let frame = links.intervals.full_frame.as_micros() as i64;
         // More than a whole frame's time cannot be missing, unless a clock has stood still.
-        let is_possible = micros > -(links.intervals.full_frame.as_micros() as i64);
-        if self.broadcast && is_as_nominal && is_possible && self.heard_at >= self.settled_at {
+        let is_sound = micros > -frame && self.heard_at >= self.settled_at;
+        if !self.broadcast || !is_sound || self.rate() != links.intervals.top_rate {
+            return;
+        }
+        if self.rate() == self.nominal {
             self.trial.hear_way(Duration::from_micros(micros.max(0) as u64));
             if micros < -FAST_MICROS {
                 self.take_measure(links, Rate::MOST);
+            }
+        } else if self.rate() < self.nominal && !flight.is_as_slow_as_nominal(links.neighbours) {
+            // Pipes may have left no large broadcasts to time. What was missing of the last shows the least that the rate has risen to.
+            // Up to the nominal rate, an access point would see as much of its own stations without any rise.
+            let least = self.rate().times(frame as f64 / (frame + micros) as f64);
+            if least > self.nominal {
+                self.take_measure(links, least);
             }
         }
     }
@@ -284,6 +322,9 @@ impl AutoRate {
             self.settled_at = self.heard_at + SETTLING_TIME;
             self.byte_time.forget();
             self.ceiling = RateCeiling::new(self.last.len());
+        }
+        if self.rate() < finding.rate && finding.rate < Rate::MOST {
+            self.rising_until = self.heard_at + RISING_TIME;
         }
         // A rise may be a mistake, which must not stand for so long.
         if [finding.rate, self.rate()] == [self.nominal; 2] {

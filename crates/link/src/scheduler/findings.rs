@@ -118,6 +118,11 @@ impl Findings {
         self.is_held(now) || told.any(|told| told.is_upheld && told.finding == self.own)
     }
 
+    /// Whether `node` goes by this node's rate, as far as it has told.
+    pub fn is_shared_with(&self, node: NodeId) -> bool {
+        self.told[node.index()].map_or(self.own.number == 0, |told| told.finding.rate == self.own.rate)
+    }
+
     /// What those of `nodes` go by that have said so.
     fn of(&self, nodes: NodeSet) -> impl Iterator<Item = Finding> {
         nodes.iter().filter_map(|node| Some(self.told[node.index()]?.finding))
@@ -132,7 +137,7 @@ impl Findings {
         has_evidence: bool,
     ) -> bool {
         let (session, told) = (links.session(from), &mut self.told[from.index()]);
-        let met_at = session.heard_since;
+        let met_at = session.present_since;
         let is_brought = !finding.is_near(self.own)
             && told.is_none_or(|it| {
                 it.met_at != met_at
@@ -157,7 +162,7 @@ impl Findings {
     pub fn is_in_doubt(&self, links: &Links) -> bool {
         let is_rival = |node: NodeId| {
             self.told[node.index()].is_some_and(|told| {
-                let is_of_meeting = told.is_brought && told.met_at == links.session(node).heard_since;
+                let is_of_meeting = told.is_brought && told.met_at == links.session(node).present_since;
                 is_of_meeting && told.finding.number > 0 && !told.finding.is_near(self.own)
             })
         };

@@ -8,6 +8,8 @@ use rille_wire::intervals::{Intervals, ms};
 use rille_wire::rate::{PACKET_HEADER_BYTES, Rate};
 use rille_wire::{Congestion, Draft, Item, Preamble, Schedule};
 
+use super::alarm::UNSTEADY_TARGETS;
+use super::auto_rate::AutoRate;
 use super::dedicated::USUAL_WAIT;
 use super::gauge::Passage;
 use super::latency::Latency;
@@ -23,6 +25,9 @@ const SPEED_GAP: Duration = ms(100);
 const RECEIPT_TIME: Duration = ms(100);
 /// A neighbour whose promised frame is this late may be drowned out. One that is later has left.
 const DROWNED: Range<Duration> = ms(60)..ms(400);
+/// A pipe that may be the cause pauses for this long. The frame of a slot comes up to the second time late.
+const PIPE_PAUSE_MILLIS: u8 = 60;
+const SLOT_WAIT: Duration = ms(20);
 /// The arrival of a frame that has waited in the host for this long is too uncertain to show anything of the channel.
 const STALE_TIME: Duration = ms(50);
 /// In seconds: the wait that takes a frame out of its slot, and what a pause adds to the wait that it is to drain.
@@ -57,6 +62,26 @@ impl Scheduler {
             draft.push(&Item::Schedule(Schedule::Pause { node, millis }));
         }
         draft
+    }
+
+    /// Has the answer to a pipe of `node` ask for a pause, if that may be drowning out another neighbour.
+    pub fn fill_answer(&self, now: Time, links: &Links, node: NodeId, draft: &mut Draft) {
+        let medium = &self.medium;
+        // One frame is often lost by chance.
+        if medium.has_writers && medium.may_drown(now, links, node, medium.round() + SLOT_WAIT) {
+            draft.push(&Item::Schedule(Schedule::Pause { node, millis: PIPE_PAUSE_MILLIS }));
+        }
+    }
+
+    /// Takes any pause that a fresh frame asks of this node.
+    pub fn take_pause(&mut self, now: Time, items: &[Item]) {
+        for item in items {
+            if let Item::Schedule(Schedule::Pause { node, millis }) = *item
+                && node == self.medium.me
+            {
+                self.medium.pacer.pauses.drain(now, ms(millis.into()));
+            }
+        }
     }
 
     /// Adds what this node has to say of slots, lags and receipts.
@@ -111,10 +136,11 @@ impl Scheduler {
     /// may be a replay.
     pub fn hear(&mut self, now: Time, links: &Links, heard: &Heard, wait: Option<Duration>) {
         let Self { medium, access, pipes, auto_rate, alarm, .. } = self;
-        match (auto_rate, wait) {
+        let has_same_rate = auto_rate.as_ref().is_none_or(|it| it.is_shared_with(heard.from));
+        match (auto_rate.as_mut(), wait) {
             (Some(auto_rate), Some(wait)) if now - heard.arrived < STALE_TIME => {
                 let was_held = auto_rate.trial.holds_bulk_back();
-                auto_rate.hear(links, heard, wait, medium.slowdown.fine_factor());
+                auto_rate.hear(links, heard, wait, medium.slowdown.fine_factor(), &medium.flight);
                 // The load has risen for want of a queue, and would now jam the channel.
                 if was_held && auto_rate.trial.bulk_rate().is_none() {
                     medium.pacer.restart(now, medium.intervals.full_frame);
@@ -131,14 +157,15 @@ impl Scheduler {
             wait.filter(|_| now - heard.arrived < STALE_TIME),
         );
         let wait = wait.map(|wait| medium.measure(heard, wait));
-        wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait));
+        wait.into_iter().for_each(|wait| medium.hear_congestion(now, heard, wait, has_same_rate));
         let is_large = heard.bytes > medium.intervals.frame_bytes / 2;
         if let Some(wait) =
             wait.filter(|_| is_large && medium.is_open_ended() && now - heard.arrived < STALE_TIME)
         {
             let [told, target] =
                 [medium.delay.reported(), medium.queue_target()].map(Duration::from_secs_f64);
-            alarm.hear(heard.arrived, wait, told, target);
+            let is_swift = auto_rate.as_ref().is_some_and(AutoRate::is_swift);
+            alarm.hear(heard.arrived, wait, told, if is_swift { target } else { target * UNSTEADY_TARGETS });
         }
         match access {
             Access::Slotted(slotted) => slotted.hear(now, medium, links, heard, wait),
@@ -147,7 +174,8 @@ impl Scheduler {
             Access::Dedicated(_) => {}
         }
         if wait.is_some() {
-            medium.take_requests(now, links, heard);
+            medium.take_lag(now, links, heard);
+            self.take_pause(now, heard.items);
         }
     }
 }
@@ -158,16 +186,23 @@ impl Medium {
         self.intervals.broadcast && self.intervals.top_rate > self.intervals.base_rate
     }
 
-    /// For how many milliseconds `node` should pause its bulk, given the seconds that its frames have lately waited.
-    fn pause_for(&self, now: Time, links: &Links, node: NodeId, standing: f64) -> Option<u8> {
-        // Frames that wait miss their slots, and destroy those of the nodes that their sender does not hear.
+    /// Whether a neighbour that does not hear `node` is `overdue` by so much, as it is if the frames of `node` destroy its own.
+    fn may_drown(&self, now: Time, links: &Links, node: NodeId, overdue: Duration) -> bool {
         let is_drowned = |other: NodeId| {
             let session = links.session(other);
-            other != node && !session.hears.contains(node) && DROWNED.contains(&(now - session.expected_by))
+            other != node
+                && !session.hears.contains(node)
+                && (overdue..DROWNED.end).contains(&(now - session.expected_by))
         };
+        self.is_guarded && links.heard.iter().any(is_drowned)
+    }
+
+    /// For how many milliseconds `node` should pause its bulk, given the seconds that its frames have lately waited.
+    fn pause_for(&self, now: Time, links: &Links, node: NodeId, standing: f64) -> Option<u8> {
         let frame = self.intervals.full_frame.as_secs_f64();
         let pause = match () {
-            () if self.is_guarded && standing > SLOT_ERROR && links.heard.iter().any(is_drowned) => {
+            // Frames that wait miss their slots.
+            () if standing > SLOT_ERROR && self.may_drown(now, links, node, DROWNED.start) => {
                 standing + DRAIN_MARGIN
             }
             () if self.intervals.broadcast && standing > self.queue_target().max(frame) * 2.0 => {
@@ -198,7 +233,8 @@ impl Medium {
         }
     }
 
-    fn hear_congestion(&mut self, now: Time, heard: &Heard, wait: Duration) {
+    /// A sender's slowness is a multiple of the rate that it goes by, so it counts only if that `has_same_rate`.
+    fn hear_congestion(&mut self, now: Time, heard: &Heard, wait: Duration, has_same_rate: bool) {
         let Heard { from, arrived, bytes, preamble: Preamble { congestion, .. }, .. } = *heard;
         let (bytes_time, wait) = (heard.rate.packet_time(bytes).as_secs_f64(), wait.as_secs_f64());
         let reported = congestion.map_or(0.0, |congestion| f64::from(congestion.queue) / 1000.0);
@@ -206,6 +242,7 @@ impl Medium {
             let nominal_time = self.intervals.base_rate.packet_time(bytes).as_secs_f64();
             self.flight.hear_spacing(arrived, heard.rate.packet_time(bytes));
             self.slowdown.hear_spacing(arrived, nominal_time, wait);
+            self.slowdown.is_blind = self.is_guarded && self.left_by_pipes.is_some();
             self.slowdown.hear(arrived, from, bytes_time, wait, self.delay.jitter());
             let queued = wait - bytes_time * (self.grid.stretch() - 1.0);
             self.delay.hear(arrived, from, queued.max(0.0), bytes_time, reported);
@@ -214,7 +251,9 @@ impl Medium {
         self.pacer.pauses.drain(now, Duration::from_secs_f64((excess * self.tuning.pause_gain).max(0.0)));
         if let Some(Congestion { load, is_limited, slowness, .. }) = congestion {
             self.pacer.hear_load(now, load, is_limited);
-            self.slowdown.hear_step(now, slowness);
+            if has_same_rate {
+                self.slowdown.hear_step(now, slowness);
+            }
         }
     }
 
@@ -267,18 +306,12 @@ impl Medium {
         }
     }
 
-    /// Takes the lag and the pause that a fresh frame may have for this node.
-    fn take_requests(&mut self, now: Time, links: &Links, &Heard { from, items, .. }: &Heard) {
-        let mut told = None;
-        for item in items {
-            match *item {
-                Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => told = Some(ticks),
-                Item::Schedule(Schedule::Pause { node, millis }) if node == self.me => {
-                    self.pacer.pauses.drain(now, ms(millis.into()));
-                }
-                _ => {}
-            }
-        }
+    /// Takes the lag that a fresh frame may have for this node.
+    fn take_lag(&mut self, now: Time, links: &Links, &Heard { from, items, .. }: &Heard) {
+        let told = items.iter().rev().find_map(|item| match *item {
+            Item::Schedule(Schedule::Lag { node, ticks }) if node == self.me => Some(ticks),
+            _ => None,
+        });
         let (session, lag) = (links.session(from), links.least_lag(from));
         if let Some(ticks) = self.flight.note_lags(from, session.boot, lag, told) {
             let is_settled = now > session.since + LAG_GAP / 2;

@@ -163,7 +163,8 @@ impl Scheduler {
         match &mut self.access {
             Access::Slotted(slotted) => {
                 self.mesh.advance(now, &mut self.medium, links, &mut self.pipes);
-                self.pipes.advance(now, &mut self.medium, links);
+                let is_rising = self.auto_rate.as_ref().is_some_and(AutoRate::is_rising);
+                self.pipes.advance(now, &mut self.medium, links, is_rising);
                 slotted.advance(now, &mut self.medium, links, traffic);
             }
             Access::Unicast(unicast) => unicast.advance(now, &mut self.medium, links, traffic),
@@ -191,6 +192,9 @@ impl Scheduler {
                 Some(Timer { at, reason: Reason::Report, last_turn: Time::ZERO, outlet: 0, is_home: false });
         }
         let timer = self.timer.filter(|timer| timer.at <= now)?;
+        if timer.reason == Reason::Bulk && !timer.is_home && self.yields_to_pipes(now, links) {
+            return None;
+        }
         // The timer stays due, since only another poll shows whether more frames are.
         self.timer = Some(Timer { is_home: false, ..timer });
         let mut grant = match &mut self.access {
@@ -206,10 +210,20 @@ impl Scheduler {
         Some(grant)
     }
 
+    fn yields_to_pipes(&self, now: Time, links: &Links) -> bool {
+        let Self { medium, pipes, access: Access::Slotted(slotted), .. } = self else { return false };
+        medium.is_guarded
+            && pipes.goes_first(now, medium, links, &|from, air| slotted.pipe_slot(medium, from, air))
+    }
+
     /// What a pipe is to send now, if anything. Only a broadcast radio has pipes.
     pub fn poll_pipes(&mut self, now: Time, links: &Links) -> Option<PipeTurn> {
         let Self { medium, pipes, access: Access::Slotted(slotted), .. } = self else { return None };
-        pipes.poll(now, medium, links, &|from, air| slotted.pipe_slot(medium, from, air))
+        let turn = pipes.poll(now, medium, links, &|from, air| slotted.pipe_slot(medium, from, air))?;
+        if let Some(air) = pipes.probe_air(medium, &turn) {
+            slotted.sent_direct(now, medium, air);
+        }
+        Some(turn)
     }
 
     /// The next frame for the neighbour whose [turn](PipeTurn::Bulk) it is, given what that lacks of its granted origins and of all.

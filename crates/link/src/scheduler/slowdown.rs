@@ -37,6 +37,8 @@ const REFUTATIONS: u32 = 16;
 const STEP_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct Slowdown {
+    /// Whether large frames show nothing, since they share guarded bodies with busy pipes and wait behind those.
+    pub is_blind: bool,
     /// The time of a small frame's bytes, in seconds.
     small: f64,
     /// For each node, when it last sent a small frame.
@@ -65,6 +67,7 @@ impl Slowdown {
     pub fn new(full_frame: Duration, broadcast: bool) -> Self {
         let small = full_frame.as_secs_f64() * SMALL_SHARE;
         Self {
+            is_blind: false,
             small,
             small_at: PerNode::filled(Time::ZERO),
             samples: 0,
@@ -88,7 +91,7 @@ impl Slowdown {
         if bytes_time < self.small {
             self.small_at[from] = now + BASELINE_TIME;
             self.prompt += u32::from(wait < self.small / 4.0);
-        } else if now < self.small_at[from] {
+        } else if now < self.small_at[from] && !self.is_blind {
             self.least = self.least.min(1.0 + (wait - jitter) / (bytes_time - self.small / 2.0));
             self.samples += 1;
             self.spacings.push_front(gap.as_secs_f64() / bytes_time);

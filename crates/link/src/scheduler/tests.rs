@@ -25,7 +25,7 @@ use crate::Links;
 const TUNING: &Tuning = &Tuning::DEFAULT;
 const ENDLESS: Bid = Bid { worth: 128, backlog: Bid::MOST_BACKLOG };
 
-fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
+pub(super) fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
     Team {
         nodes: (0..nodes).map(|node| node.to_string()).collect(),
         radio: Radio { rate_bps, mtu, broadcast: true },
@@ -39,7 +39,7 @@ fn team(nodes: usize, rate_bps: u64, mtu: usize) -> Team {
     }
 }
 
-fn links(team: Team) -> Links {
+pub(super) fn links(team: Team) -> Links {
     let radio = team.radios().next().unwrap();
     Links::new(Schema::new(team.clone().into()).into(), radio, NodeId(0), BootId::from_u64(1), Time::ZERO)
 }

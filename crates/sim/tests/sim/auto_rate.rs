@@ -170,7 +170,6 @@ fn a_slow_radio_that_becomes_fast_is_used_behind_jitter() {
 }
 
 #[test]
-#[should_panic(expected = "delivers less")]
 fn a_slow_radio_that_becomes_fast_is_soon_used_in_full() {
     let goodput = goodput_after_rise(4);
     assert!(goodput > 2.5e6, "it delivers less: {goodput}");

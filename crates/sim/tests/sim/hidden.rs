@@ -1,36 +1,17 @@
 //! Among hidden nodes, fast links get the air and tries do not destroy each other.
 
-use std::ops::RangeInclusive;
-
-use rille_check::{Promise, Report};
-use rille_scenario::Scenario;
-
-/// Plays some seeds, which may break no promise but P6.
-fn play_seeds(text: &str, seeds: RangeInclusive<u64>) -> Vec<Report> {
-    let play = |seed| {
-        let scenario = Scenario { seed, ..Scenario::parse(text).unwrap() };
-        let report = rille_sim::simulate(&scenario).unwrap().report;
-        assert!(report.violations_by_promise.keys().all(|promise| *promise == Promise::P6), "{report}");
-        report
-    };
-    seeds.map(play).collect()
-}
-
-fn mean(reports: &[Report], figure: impl Fn(&Report) -> f64) -> f64 {
-    reports.iter().map(figure).sum::<f64>() / reports.len() as f64
-}
+use crate::drawn::{late, mean, play_seeds};
 
 #[test]
 fn mission_critical_records_do_not_keep_the_air_from_fast_links() {
     let reports = play_seeds(include_str!("../hidden/yard.toml"), 1..=48);
     let goodput = mean(&reports, |report| report.goodput_bps);
     let critical = mean(&reports, |report| report.types["stack"].delivered_share);
-    assert!(goodput > 3.9e6 && critical > 0.85, "{goodput} {critical}");
+    assert!(goodput > 5e6 && critical > 0.85, "{goodput} {critical}");
 }
 
 /// Most runs have about 5 Mbit/s. None should be below the 3.2 that 0.8.0 has on average.
 #[test]
-#[should_panic(expected = "deliver less")]
 fn fast_links_get_the_air_of_a_yard_in_every_run() {
     let reports = play_seeds(include_str!("../hidden/yard.toml"), 1..=32);
     let least = reports.iter().map(|report| report.goodput_bps).fold(f64::MAX, f64::min);
@@ -49,15 +30,15 @@ fn last_calls_on_faint_links_do_not_drown_in_their_collisions() {
 #[test]
 fn last_calls_get_through_between_hidden_pipes() {
     let reports = play_seeds(include_str!("../hidden/star.toml"), 1..=6);
-    let late: u64 = reports.iter().map(|report| report.urgent.late).sum();
-    assert!(late < 15 && reports.iter().all(|report| report.urgent.count > 0), "{late}");
+    let late = late(&reports);
+    assert!(late < 15, "{late}");
 }
 
 #[test]
 fn two_groups_with_one_faint_link_are_seldom_late_when_they_start() {
     let reports = play_seeds(include_str!("../hidden/pit.toml"), 1..=40);
-    let late: u64 = reports.iter().map(|report| report.urgent.late).sum();
-    assert!(late < 35 && reports.iter().all(|report| report.urgent.count > 0), "{late}");
+    let late = late(&reports);
+    assert!(late < 35, "{late}");
 }
 
 /// An open bug, which the known issues list.
@@ -88,6 +69,48 @@ fn cheap_pipes_do_not_starve_the_end_of_a_line() {
 #[should_panic(expected = "are late")]
 fn a_star_of_fast_links_that_its_poses_fill_is_in_time() {
     let reports = play_seeds(include_str!("../hidden/full-star.toml"), 1..=3);
-    let late: u64 = reports.iter().map(|report| report.urgent.late).sum();
+    let late = late(&reports);
     assert!(late == 0, "{late} are late");
+}
+
+/// Jitter makes the frames of a burst seem short, and large broadcasts that wait behind them make the channel seem slow.
+#[test]
+fn pipes_leave_the_home_slots_of_hidden_nodes_free() {
+    for (text, least_share) in [
+        (include_str!("../hidden/star-with-jitter.toml"), 0.095),
+        (include_str!("../hidden/star-on-auto.toml"), 0.12),
+    ] {
+        let reports = play_seeds(text, 1..=6);
+        let (late, share) = (late(&reports), mean(&reports, |report| report.delivered_share));
+        assert!(late < 8 && share > least_share, "{late} {share}");
+    }
+}
+
+#[test]
+fn hidden_nodes_keep_one_grid_when_they_find_a_slow_rate() {
+    let late = late(&play_seeds(include_str!("../hidden/groups-on-slow-auto.toml"), 1..=6));
+    assert!(late < 45, "{late}");
+}
+
+/// With tries 40 ms apart, about 80 are late.
+#[test]
+fn last_calls_follow_each_other_closely_among_few_nodes() {
+    let late = late(&play_seeds(include_str!("../hidden/line-with-loss-bursts.toml"), 1..=6));
+    assert!(late < 55, "{late}");
+}
+
+#[test]
+fn broadcasts_of_bulk_leave_bodies_for_a_pipe_to_begin() {
+    for report in play_seeds(include_str!("../hidden/line-with-one-backlog.toml"), 1..=4) {
+        assert!(report.delivered_share > 0.18, "{report}");
+    }
+}
+
+/// An open bug, which the known issues list.
+#[test]
+#[should_panic(expected = "bulk gets less")]
+fn joined_groups_whose_home_slots_fill_the_round_leave_bulk_its_air() {
+    let reports = play_seeds(include_str!("../hidden/joined-groups.toml"), 1..=4);
+    let share = mean(&reports, |report| report.delivered_share);
+    assert!(share > 0.035, "bulk gets less: {share}");
 }

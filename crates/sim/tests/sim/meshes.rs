@@ -6,6 +6,7 @@ use rille_check::{Promise, Report};
 use rille_types::Time;
 
 use crate::common::*;
+use crate::drawn;
 
 /// By then a team has found the flood, and has got over the queue of its first meeting.
 const SETTLED_SECONDS: u64 = 6;
@@ -88,5 +89,15 @@ fn frames_are_flooded_again_once_fast_links_have_fallen() {
         let (report, late) = play_mesh(seed, "abcde", "500ms", &body);
         let after: u64 = late.range(seconds(16)..).map(|(_, count)| count).sum();
         assert!(after * 200 < report.urgent.count, "{late:?}\n{report}");
+    }
+}
+
+/// Nodes that take these for a mesh are late, refuse poses, and deliver a tenth to a half.
+#[test]
+fn jitter_and_an_access_point_do_not_pass_for_a_mesh() {
+    for text in [include_str!("../lookalikes/jitter.toml"), include_str!("../lookalikes/access-point.toml")] {
+        let reports = drawn::play_seeds(text, 1..=4);
+        let (late, share) = (drawn::late(&reports), drawn::mean(&reports, |report| report.delivered_share));
+        assert!(late < 40 && share > 0.2, "{late} {share}");
     }
 }

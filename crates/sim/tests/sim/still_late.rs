@@ -152,3 +152,8 @@ fn the_writers_of_conflicts_30_are_in_time() {
 fn the_writers_of_conflicts_59_are_in_time() {
     assert_conflicts_in_time(include_str!("../open/conflicts-59.toml"));
 }
+
+#[test]
+fn a_mesh_whose_fast_links_fall_is_still_late() {
+    expect_break("fast-links-of-mesh-fall");
+}

@@ -4,14 +4,17 @@
 //!
 //! | look-alike | what rules it out |
 //! | --- | --- |
-//! | A slow channel, or jitter | The gaps between frames, in each [`Sample`]. |
+//! | A slow channel | The gaps between frames, in each [`Sample`]. |
+//! | Jitter | Where frames come together, only a jam counts. |
+//! | An access point | Its two hops are too few copies. |
+//! | One listener's losses | In a larger team, it takes two finders. |
 //! | Hidden nodes, and pipes | Neighbours tell of them. |
 //! | Teammates out of range | While there are any, it takes more samples, and more copies. |
 //! | Other traffic | A channel that has lately carried frames at the cost of one copy has no flood. |
 //!
 //! Traffic that takes over half of the air from the start still passes for a flood, and is rightly charged so while it lasts.
 //!
-//! Invariant: while broadcasts are flooded, a finding lasts only as long as frames keep waiting for its copies ([`Shadow`]).
+//! Invariant: a finding lasts only as long as frames keep waiting for its copies ([`Shadow`]).
 
 use std::time::Duration;
 
@@ -24,8 +27,8 @@ use super::sample::{Broadcast, STEPS, Sample, Taken};
 use super::shadow::Shadow;
 use crate::Links;
 
-/// A flood has at least this many copies. Beside teammates out of hearing it must have this many for each radio.
-const LEAST_COPIES: f64 = 2.0;
+/// A flood has at least this many copies. Beside teammates out of hearing, or at a known rate, it must have this many for each radio.
+const LEAST_COPIES: f64 = 2.6;
 const SURE_COPIES: f64 = 0.5;
 /// A channel that has carried frames at fewer copies than this has no flood for so long.
 const PLAIN_COPIES: f64 = 1.4;
@@ -46,6 +49,11 @@ const WEIGHTS: [f64; 2] = [0.4, 4.5];
 const CLEAR_LOSS: f64 = 1.15;
 /// Behind jitter, one copy is not taken to go at over this many times the nominal rate.
 const JITTERY_RATE: f64 = 2.0;
+/// There it takes a queue that no jitter explains.
+const JITTERY_JAM: Duration = ms(90);
+/// From this many radios on, a finding that no other node has made too counts only for its finder, and for this long.
+const MANY_RADIOS: usize = 5;
+const LONE_TIME: Duration = Duration::from_secs(3);
 /// Each that shows none leaves this share of the evidence.
 const KEPT: f64 = 0.85;
 /// A flood of a full frame that would take less than this does no harm before it is found.
@@ -75,6 +83,10 @@ pub struct Flood {
     /// Their frames and bytes, and the seconds that one radio's copies of those took. Older ones fade.
     sums: [f64; 3],
     is_found: bool,
+    /// When it was not, and whether two nodes have been finders at once since there was none.
+    unfound_at: Time,
+    is_seconded: bool,
+    jittery_until: Time,
     /// A frame's overhead, in bytes.
     overhead_bytes: usize,
     /// Whether this boot has yet to find a flood or to rule one out.
@@ -93,6 +105,9 @@ impl Flood {
             plain_until: Time::ZERO,
             sums: [0.0; 3],
             is_found: false,
+            unfound_at: Time::ZERO,
+            is_seconded: false,
+            jittery_until: Time::ZERO,
             overhead_bytes: OVERHEAD_BYTES[0],
             is_in_doubt: true,
             told: vec![Default::default(); size],
@@ -114,7 +129,9 @@ impl Flood {
         let told = || {
             let mut told: Vec<_> = self.told.iter().filter(|(_, until)| now < *until).collect();
             told.sort_unstable();
-            told.get(told.len() / 2).map(|(air, _)| *air)
+            told.get(told.len() / 2)
+                .filter(|_| told.len() > 1 || radios < MANY_RADIOS || self.is_seconded)
+                .map(|(air, _)| *air)
         };
         Some(self.cost_of(self.found().or_else(told)? * radios as u32))
     }
@@ -154,9 +171,34 @@ impl Flood {
         self.evidence.0 > WEIGHTS[0] / f64::from(STEPS) / 2.0
     }
 
+    /// When a frame last waited for copies, or there was no finding.
+    pub fn confirmed_at(&self) -> Time {
+        self.shadow.waited_at
+    }
+
+    /// Notes a frame that was fanned out.
+    pub fn note_copy(&mut self, frame: Broadcast) {
+        self.shadow.note_copy(frame);
+    }
+
+    /// Drops a finding that has stayed this node's alone.
+    fn count_finders(&mut self, now: Time, radios: usize) {
+        let finders = self.told.iter().filter(|(_, until)| now < *until).count() + usize::from(self.is_found);
+        self.is_seconded = finders > 1 || self.is_seconded && finders > 0;
+        if finders == 0 {
+            self.shadow.waited_at = now;
+        }
+        if !self.is_found {
+            self.unfound_at = now;
+        } else if !self.is_seconded && radios >= MANY_RADIOS && now > self.unfound_at + LONE_TIME {
+            (self.is_found, self.evidence.0) = (false, 0.0);
+        }
+    }
+
     /// Notes a broadcast, of which one copy takes `once`. `is_slowed`: whether the channel has proved slower than it is taken to be.
     pub fn note(&mut self, links: &Links, frame: Broadcast, once: FrameCost, is_slowed: bool) {
         let (now, radios) = (frame.at, links.heard.len() + 1);
+        self.count_finders(now, radios);
         // The large frames by which one copy is timed become few, and may all have crossed several hops.
         self.once = if self.is_found && !is_slowed { self.once } else { None };
         let once = *self.once.get_or_insert(once);
@@ -169,6 +211,9 @@ impl Flood {
         }
         // Single frames then seem faster than they are.
         let has_jitter = self.sample.has_jitter();
+        if has_jitter {
+            self.jittery_until = now + SAMPLE_MEMORY;
+        }
         let believed = links.intervals.base_rate.times(JITTERY_RATE);
         let once = FrameCost { rate: if has_jitter { once.rate.min(believed) } else { once.rate }, ..once };
         // The rate of single frames swings while it is new, and with the hops of those that are timed.
@@ -219,7 +264,12 @@ impl Flood {
                     && !has_hidden(now, links)
                     && !sample.refutes(least_flood));
         let absent = (links.members.len() + 1) as f64 / radios as f64;
-        let least = LEAST_COPIES.max(if absent > 1.0 { radios as f64 * SURE_COPIES } else { 0.0 });
+        let is_jittery = now < self.jittery_until;
+        // A radio that is only assumed to have the nominal rate may be faster, so that its copies seem fewer.
+        let has_known_rate =
+            !links.intervals.is_auto || is_jittery && links.intervals.top_rate <= links.intervals.base_rate;
+        let least =
+            LEAST_COPIES.max(if absent > 1.0 || has_known_rate { radios as f64 * SURE_COPIES } else { 0.0 });
         let is_sound =
             sample.unicast_share() < MOST_UNICAST[usize::from(self.is_found)] && !has_hidden(now, links);
         let is_clear = !has_jitter && absent <= 1.0 && sample.plain_air(once) < sample.air(once) * CLEAR_LOSS;
@@ -229,8 +279,9 @@ impl Flood {
             self.evidence.0 = (self.evidence.0 - weight).max(0.0);
             self.is_found &= self.evidence.0 > 0.0;
         }
-        let Some(taken) = measured.filter(|taken| is_sound && (self.is_found || *taken >= one_copy * least))
-        else {
+        let may_be_jitter = is_jittery && sample.standing_queue() < JITTERY_JAM;
+        let is_flood = |taken: f64| self.is_found || taken >= one_copy * least && !may_be_jitter;
+        let Some(taken) = measured.filter(|taken| is_sound && is_flood(*taken)) else {
             self.evidence.0 *= if self.is_found { 1.0 } else { KEPT };
             return;
         };

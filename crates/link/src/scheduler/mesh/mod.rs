@@ -54,6 +54,8 @@ const TOLD_EVERY: u8 = 4;
 /// Only floods reach strangers. They get this share of the air while nodes meet, and this while any teammate is away.
 const MEETING_SHARE: f64 = 0.3;
 const SEEKING_SHARE: f64 = 0.03;
+/// Only floods test a finding. So they get the second share too once none has confirmed it for the first of these times, and all frames after the second.
+const UNCONFIRMED_TIMES: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(90)];
 
 pub struct Mesh {
     flood: Flood,
@@ -187,8 +189,9 @@ impl Mesh {
         let most = flood
             .airtime(USUAL_BYTES)
             .mul_f64((1.0 + self.loss) * if self.is_fanning { CHANGE } else { 1.0 });
-        let fanout =
-            self.fanout.cost(now, links.heard, frame_bytes).filter(|it| it.airtime(USUAL_BYTES) < most);
+        let fanout = self.fanout.cost(now, links.heard, frame_bytes);
+        let is_trusted = now < self.flood.confirmed_at() + UNCONFIRMED_TIMES[1];
+        let fanout = fanout.filter(|it| is_trusted && it.airtime(USUAL_BYTES) < most);
         self.is_fanning = fanout.is_some();
         let cost = fanout.unwrap_or(flood);
         let is_near = |before: FrameCost, bytes| {
@@ -222,7 +225,8 @@ impl Mesh {
         let is_flooded = match () {
             () if links.is_greeting(now) => now >= self.flooded_at + round.div_f64(MEETING_SHARE),
             () => {
-                !links.neighbours.covers(links.members)
+                (!links.neighbours.covers(links.members)
+                    || now >= self.flood.confirmed_at() + UNCONFIRMED_TIMES[0])
                     && now >= self.flooded_at + round.div_f64(SEEKING_SHARE)
             }
         };
@@ -301,6 +305,7 @@ impl Mesh {
     fn note(&mut self, medium: &Medium, links: &Links, least: Duration, frame: Broadcast, is_fanned: bool) {
         if is_fanned {
             self.unicast += links.intervals.mesh_airtime(frame.bytes);
+            self.flood.note_copy(frame);
         } else if medium.intervals.broadcast {
             let measured = Rate::of_bytes(medium.intervals.frame_bytes + PACKET_HEADER_BYTES, least);
             let rate = if least.is_zero() { medium.intervals.base_rate } else { measured };
@@ -315,5 +320,40 @@ impl Mesh {
                 medium.capacity() < 1.0,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rille_types::NodeId;
+
+    use super::*;
+    use crate::scheduler::tests::{links, team};
+
+    /// Whether a node that has been told of a flood fans out, each second. A unicast copy follows one flood a second, and has this `wait`.
+    fn fanning(wait: Duration) -> Vec<bool> {
+        let (mut links, mut mesh) = (links(team(3, 1_000_000, 1500)), Mesh::new(3, Time::ZERO));
+        let once = FrameCost { overhead: ms(1), rate: Rate::MOST };
+        let step = |second| {
+            let at = Time::ZERO + Duration::from_secs(second);
+            mesh.flood.take_finding(at, NodeId(1), Some(ms(20)));
+            let frame = Broadcast { at, bytes: USUAL_BYTES, loss: 0.0, times: None, unicast: Duration::ZERO };
+            links.heard = NodeSet::EMPTY;
+            mesh.flood.note(&links, frame, once, false);
+            let times = Some((wait + ms(1), wait));
+            mesh.flood.note_copy(Broadcast { at: at + ms(6) + wait, times, ..frame });
+            links.heard = links.members;
+            links.members.iter().for_each(|node| mesh.fanout.note_pipe(at, node, ms(1), ms(1)));
+            mesh.choose(at, &links, mesh.flood.cost(at, 3).unwrap());
+            mesh.is_fanning
+        };
+        (1..=200).map(step).collect()
+    }
+
+    #[test]
+    fn a_fan_out_ends_unless_frames_keep_waiting_for_floods() {
+        assert_eq!(fanning(ms(10)), [true; 200]);
+        let prompt = fanning(Duration::ZERO);
+        assert!(prompt[..60].iter().all(|it| *it) && prompt[100..].iter().all(|it| !it), "{prompt:?}");
     }
 }

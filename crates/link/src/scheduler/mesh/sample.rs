@@ -87,8 +87,17 @@ impl Sample {
 
     /// The least wait of its last few frames.
     pub fn queue(&self) -> Duration {
+        self.least_wait(STEPS as usize + 1)
+    }
+
+    /// The same of twice as many.
+    pub fn standing_queue(&self) -> Duration {
+        self.least_wait(LEAST_FRAMES / STEPS as usize)
+    }
+
+    fn least_wait(&self, frames: usize) -> Duration {
         let waits = self.frames.iter().rev().filter_map(|frame| Some(frame.times?.1));
-        waits.take(STEPS as usize + 1).min().unwrap_or_default()
+        waits.take(frames).min().unwrap_or_default()
     }
 
     /// Whether frames have come together, as no radio sends them.
@@ -146,7 +155,7 @@ impl Sample {
     pub fn refutes(&self, cost: FrameCost) -> bool {
         let (mut free_at, mut predicted, mut waited) = (Time::ZERO, Duration::ZERO, Duration::ZERO);
         for frame in &self.frames {
-            let sent = frame.at - frame.times.unwrap_or_default().0;
+            let sent = frame.sent();
             if let Some((_, wait)) = frame.times.filter(|_| sent < free_at) {
                 (predicted, waited) = (predicted + (free_at - sent), waited + wait);
             }
@@ -158,6 +167,10 @@ impl Sample {
 }
 
 impl Broadcast {
+    pub fn sent(&self) -> Time {
+        self.at - self.times.unwrap_or_default().0
+    }
+
     /// For how many floods it stands. One that is lost has crossed half of the mesh on average.
     fn weight(&self) -> f64 {
         (1.0 - self.loss / 2.0).recip()

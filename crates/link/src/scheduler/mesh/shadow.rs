@@ -31,13 +31,11 @@ pub struct Shadow {
 impl Shadow {
     /// Notes a frame, if one copy takes `once` and all of so many `radios` take `flood`. Returns whether that is refuted.
     pub fn note(&mut self, frame: Broadcast, [once, flood]: [FrameCost; 2], radios: usize) -> bool {
-        let sent = frame.at - frame.times.unwrap_or_default().0;
-        if let Some((_, wait)) = frame.times.filter(|_| (self.from..self.until).contains(&sent)) {
-            if wait < self.prompt_wait {
-                self.lead += 1;
-            } else {
-                (self.lead, self.waited_at) = (self.lead.saturating_sub(SETBACK), frame.at);
-            }
+        let sent = frame.sent();
+        match self.has_waited(frame) {
+            Some(true) => (self.lead, self.waited_at) = (self.lead.saturating_sub(SETBACK), frame.at),
+            Some(false) => self.lead += 1,
+            None => {}
         }
         self.from = self.from.max(sent) + once.airtime(frame.bytes);
         // However wrong one copy's cost is, a frame that has arrived is no longer on the air.
@@ -48,6 +46,19 @@ impl Shadow {
             self.prompt_wait = air.mul_f64(PROMPT_SHARE / radios as f64).max(HOST_DELAY);
         }
         self.lead >= LEAD
+    }
+
+    /// Notes a unicast copy of a frame. That refutes nothing, since it is short enough to pass a flood.
+    pub fn note_copy(&mut self, frame: Broadcast) {
+        if self.has_waited(frame) == Some(true) {
+            self.waited_at = frame.at;
+        }
+    }
+
+    /// `None` unless it is another node's, and was sent in the shadow.
+    fn has_waited(&self, frame: Broadcast) -> Option<bool> {
+        let (_, wait) = frame.times.filter(|_| (self.from..self.until).contains(&frame.sent()))?;
+        Some(wait >= self.prompt_wait)
     }
 }
 

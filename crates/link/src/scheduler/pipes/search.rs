@@ -9,8 +9,6 @@ use rille_wire::intervals::ms;
 pub const SCOUT_TIME: Duration = Duration::from_micros(800);
 /// The backlog in frames that is worth a search: before pipes have been seen on this radio, and afterwards.
 const LEAST_FRAMES: [u64; 2] = [1000, 10];
-/// Among hidden nodes a far shorter one takes as long. From this on, each neighbour there gets one scout in any case.
-const FIRST_LOOK_FRAMES: u64 = 100;
 /// The share of the air in which all nodes together search: at those times, and while they are eager.
 const SHARES: [f64; 3] = [0.004, 0.008, 0.1];
 /// Most radios have no fast link. Until a pipe has been seen, each so many scouts add one to the factor by which the first share is cut, up to this.
@@ -148,29 +146,21 @@ impl Scouting {
         self.targets[node.index()].misses = 0;
     }
 
-    /// The neighbours that have never been scouted, if the backlog is worth a first look.
-    pub fn unseen(&self) -> NodeSet {
-        let is_worth_it = self.frames >= FIRST_LOOK_FRAMES && !self.is_strained;
-        let is_unseen = |node: &NodeId| is_worth_it && self.targets[node.index()].scouted_at == Time::ZERO;
-        self.wanting.iter().filter(is_unseen).collect()
-    }
-
     /// The next scout's time and addressee, of `nodes`. `relays` may bring records nearer to their recipients, and those `on_way` are known to.
-    /// The `unseen` get one whatever the backlog is. A scout from each node around here takes `round`.
+    /// A scout from each node around here takes `round`.
     pub fn next(
         &self,
         now: Time,
         nodes: NodeSet,
-        [relays, on_way, unseen]: [NodeSet; 3],
+        [relays, on_way]: [NodeSet; 2],
         round: Duration,
     ) -> Option<(Time, NodeId)> {
         let has_seen = self.has_seen(now) && !self.is_strained;
         let has_backlog = self.frames >= LEAST_FRAMES[usize::from(has_seen)];
-        let nodes = if has_backlog || has_seen { nodes } else { nodes & unseen };
-        if nodes.is_empty() || self.is_in_debt() {
+        if !has_backlog && !has_seen || self.is_in_debt() {
             return None;
         }
-        let likely = on_way | if has_backlog { self.wanting } else { unseen };
+        let likely = on_way | if has_backlog { self.wanting } else { NodeSet::EMPTY };
         let vain = if self.seen_until == Time::ZERO { self.scouts } else { 0 };
         let tiring = MOST_TIRING.min(1 + vain / TIRING_SCOUTS);
         let turn = |node: NodeId| {
@@ -186,8 +176,13 @@ impl Scouting {
         (nodes & (likely | relays)).iter().map(turn).min().map(|(at, .., node)| (at, node))
     }
 
+    /// Whether `node` has had only few scouts in vain.
+    pub fn is_promising(&self, node: NodeId) -> bool {
+        self.targets[node.index()].misses < EAGER_SCOUTS
+    }
+
     pub fn note_scout(&mut self, now: Time, node: NodeId, air: Duration) {
-        if self.may_be_eager() && self.targets[node.index()].misses < EAGER_SCOUTS {
+        if self.may_be_eager() && self.is_promising(node) {
             self.charge(air);
         }
         self.scouts = self.scouts.saturating_add(1);

@@ -8,7 +8,7 @@ use rille_wire::rate::PACKET_HEADER_BYTES;
 use rille_wire::{Cost, DirectKind, SEAL_BYTES};
 
 use super::news::BUSY_TIME;
-use super::pipe::{Pipe, asks_first, steady_delay};
+use super::pipe::{Pipe, USUAL_AIR, asks_first, steady_delay};
 use super::search::SCOUT_TIME;
 use super::{FAST_SHARE, LEAST_VISIT, Pipes};
 use crate::Links;
@@ -28,8 +28,6 @@ const MOST_REFUSALS: u32 = 4;
 const DEARER: f64 = 1.5;
 const MOST_PATIENCE: f64 = 32.0;
 const LONGEST_WAIT: Duration = ms(400);
-/// A frame counts as this many times its least air, for the radio's back-off and retransmissions.
-const USUAL_AIR: f64 = 1.2;
 /// Between guarded slots, an answer shows for this long that a link is there. That is about a body.
 const ANSWER_TIME: Duration = ms(10);
 
@@ -77,47 +75,7 @@ impl Pipes {
         if let Some((node, pipe)) = self.all().find(|(_, pipe)| pipe.frames > 0) {
             return Some(PipeTurn::Bulk(node, pipe.granted));
         }
-        let (window, flying) = (self.window(medium), self.flying());
-        let from = now.max(medium.pacer.pauses.until()).max(self.rests_until);
-        let mut is_held = false;
-        let mut fit = |due: Time, air| {
-            let (at, air) = slot(due.max(from), air);
-            is_held |= due <= now && at > from;
-            (at, air)
-        };
-        let mut turns = Vec::new();
-        for (node, pipe) in self.all() {
-            let (overdue_at, frames) = (pipe.overdue_at(medium), self.burst_frames(now, medium, pipe));
-            turns.push((overdue_at.max(now), Time::ZERO, node, TurnKind::Remind));
-            if links.neighbours.contains(node)
-                && flying + frames.min(window / 2 + 1) <= window
-                && overdue_at > now
-                && !(asks_first(medium) && pipe.is_waiting())
-            {
-                let frame = self.frame_air(medium, pipe);
-                let (at, air) = fit(pipe.next_at, frame * 3 / 2);
-                let fitting = (air.div_duration_f64(frame) - 0.5) as u32;
-                let is_measured = pipe.is_open && (pipe.samples >= PROBES || pipe.used_at >= pipe.opened_at);
-                if is_measured && (flying + frames <= window || self.is_pipelined(medium, pipe)) {
-                    turns.push((at, pipe.turn_at, node, TurnKind::Burst(frames.min(fitting))));
-                } else if !is_measured && !pipe.is_waiting() && flying + 2 <= window {
-                    // Frames that come sooner than so many broadcasts could are proof, whatever they have waited.
-                    let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
-                    let seems_fast = pipe
-                        .spacing()
-                        .is_some_and(|spacing| spacing < self.broadcasts.hop().mul_f64(FAST_SHARE));
-                    let frames = match () {
-                        () if pipe.is_open => PROBE_FRAMES.min(window - flying),
-                        () if seems_fast && flying + proof <= self.most_window(medium) => proof,
-                        () => 2,
-                    };
-                    turns.push((at, pipe.turn_at, node, TurnKind::Probe(frames.min(fitting).max(2))));
-                }
-            }
-        }
-        if let Some((due, node)) = self.next_scout(now, medium, links) {
-            turns.push((fit(due, scout_air(medium)).0, Time::ZERO, node, TurnKind::Scout));
-        }
+        let (turns, is_held) = self.turns(now, medium, links, slot);
         if is_held {
             self.needs_slot_until = now + BUSY_TIME;
         }
@@ -146,6 +104,74 @@ impl Pipes {
         self.poll(now, medium, links, slot)
     }
 
+    /// Whether a pipe is to send before any broadcast of bulk, which would fill the body. Once pipes have a backlog, the pacer leaves them room.
+    pub(in crate::scheduler) fn goes_first(
+        &self,
+        now: Time,
+        medium: &Medium,
+        links: &Links,
+        slot: &impl Fn(Time, Duration) -> (Time, Duration),
+    ) -> bool {
+        let (turns, _) = self.turns(now, medium, links, slot);
+        turns.into_iter().filter(|(at, ..)| *at <= now).any(|(.., node, kind)| match kind {
+            TurnKind::Scout => self.search.has_seen(now) && self.search.is_promising(node),
+            TurnKind::Probe(_) => true,
+            TurnKind::Remind | TurnKind::Burst(_) => medium.left_by_pipes.is_none(),
+        })
+    }
+
+    /// The coming turns, and whether any that is due waits for a slot.
+    fn turns(
+        &self,
+        now: Time,
+        medium: &Medium,
+        links: &Links,
+        slot: &impl Fn(Time, Duration) -> (Time, Duration),
+    ) -> (Vec<Turn>, bool) {
+        let (window, flying) = (self.window(medium), self.flying());
+        let from = now.max(medium.pacer.pauses.until()).max(self.rests_until);
+        let mut is_held = false;
+        let mut fit = |due: Time, air| {
+            let (at, air) = slot(due.max(from), air);
+            is_held |= due <= now && at > from;
+            (at, air)
+        };
+        let mut turns = Vec::new();
+        for (node, pipe) in self.all() {
+            let (overdue_at, frames) = (pipe.overdue_at(medium), self.burst_frames(now, medium, pipe));
+            turns.push((overdue_at.max(now), Time::ZERO, node, TurnKind::Remind));
+            if links.neighbours.contains(node)
+                && flying + frames.min(window / 2 + 1) <= window
+                && overdue_at > now
+                && !(asks_first(medium) && pipe.is_waiting())
+            {
+                let frame = pipe.frame_air(medium);
+                let (at, air) = fit(pipe.next_at, frame * 3 / 2);
+                let fitting = (air.div_duration_f64(frame) - 0.5) as u32;
+                let is_measured = pipe.is_open && (pipe.samples >= PROBES || pipe.used_at >= pipe.opened_at);
+                if is_measured && (flying + frames <= window || self.is_pipelined(medium, pipe)) {
+                    turns.push((at, pipe.turn_at, node, TurnKind::Burst(frames.min(fitting))));
+                } else if !is_measured && !pipe.is_waiting() && flying + 2 <= window {
+                    // Frames that come sooner than so many broadcasts could are proof, whatever they have waited.
+                    let proof = pipe.trip().div_duration_f64(medium.intervals.full_frame) as u32 + 2;
+                    let seems_fast = pipe
+                        .spacing()
+                        .is_some_and(|spacing| spacing < self.broadcasts.hop().mul_f64(FAST_SHARE));
+                    let frames = match () {
+                        () if pipe.is_open => PROBE_FRAMES.min(window - flying),
+                        () if seems_fast && flying + proof <= self.most_window(medium) => proof,
+                        () => 2,
+                    };
+                    turns.push((at, pipe.turn_at, node, TurnKind::Probe(frames.min(fitting).max(2))));
+                }
+            }
+        }
+        if let Some((due, node)) = self.next_scout(now, medium, links) {
+            turns.push((fit(due, scout_air(medium)).0, Time::ZERO, node, TurnKind::Scout));
+        }
+        (turns, is_held)
+    }
+
     fn next_scout(&self, now: Time, medium: &Medium, links: &Links) -> Option<(Time, NodeId)> {
         // Behind a long delay, a window for each round trip carries less than broadcasts do.
         let most = self.most_window(medium);
@@ -164,18 +190,17 @@ impl Pipes {
         let nodes = links.served() & (links.neighbours - self.all().map(|(node, _)| node).collect());
         let [relays, on_way] =
             if medium.is_busy { self.ways.relays(nodes, &self.news) } else { Default::default() };
-        let unseen =
-            if medium.is_guarded && links.has_hidden(now) { self.search.unseen() } else { NodeSet::EMPTY };
         // Before pipes have been seen, only those search who have a backlog.
         let sharers = links.neighbours.len() as u32 + 1;
         let round =
             scout_air(medium) * if self.is_in_use(now) { sharers } else { sharers.min(medium.bidders) };
-        self.search.next(now, nodes, [relays, on_way | self.sought, unseen], round)
+        self.search.next(now, nodes, [relays, on_way | self.sought], round)
     }
 
-    /// What a full frame of a pipe is expected to take.
-    fn frame_air(&self, medium: &Medium, pipe: &Pipe) -> Duration {
-        pipe.spacing().unwrap_or(medium.intervals.full_frame / 8).mul_f64(USUAL_AIR)
+    /// What a probe takes of its slot, if this [bare](PipeTurn::Bare) frame is one.
+    pub(in crate::scheduler) fn probe_air(&self, medium: &Medium, turn: &PipeTurn) -> Option<Duration> {
+        let PipeTurn::Bare(to, DirectKind::More | DirectKind::Question(_), 1..) = turn else { return None };
+        Some(self.pipes[to.index()].as_ref()?.frame_air(medium))
     }
 
     /// Whether the air would be idle while a pipe waits for an answer.
@@ -276,6 +301,7 @@ impl Pipes {
             (pipe.ask_at, pipe.next_at) = (now + gap.max(SURVEY_GAP), now + ms(1));
         }
         let (origins, delay) = (if has_bulk { pipe.granted } else { NodeSet::EMPTY }, pipe.last_trip * 2);
+        let air = pipe.frame_air(medium);
         if has_bulk && pipe.frames < pipe.burst && granted.bytes > frame_bytes {
             return Some(Burst { kind: DirectKind::More, origins, delay, air });
         }
@@ -298,6 +324,9 @@ fn scout_air(medium: &Medium) -> Duration {
     let rate = medium.intervals.base_rate;
     medium.airtime(rate, SEAL_BYTES) + medium.overhead() + SCOUT_TIME.max(rate.packet_time(SEAL_BYTES))
 }
+
+/// When it is, when its pipe had the last, its addressee and its kind. The least goes first.
+type Turn = (Time, Time, NodeId, TurnKind);
 
 /// What a turn is for. Reminders go first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -39,6 +39,8 @@ const SHORT_BYTES: usize = 150;
 /// Among hidden nodes a last call leaves outside a slot no sooner than this after the last frame. Closer ones ruin so many of their
 /// frames that they need last calls too.
 const CALL_GAP: Duration = ms(40);
+/// That takes more nodes within two hops than these.
+const FEW_RIVALS: usize = 4;
 
 /// What one outlet's next frame is worked out from.
 struct Asking<'a> {
@@ -209,10 +211,13 @@ impl Asking<'_> {
         let least_air = if slots.is_guarded() { least_air } else { least_air.min(intervals.full_frame / 2) };
         // Hidden pipes leave few gaps, and it takes many tries to hit one.
         let has_pipes = medium.pipe_bid.is_some() || medium.left_by_pipes.is_some();
+        let may_call_at_once = has_pipes || (links.heard | links.layout.beyond).len() <= FEW_RIVALS;
         let pressing = self.pressing().map(|(due, reason)| match reason {
             Reason::Record | Reason::Repeat if due >= held_until => (Time::NEVER, reason),
             _ if !slots.has_hidden_rivals() || now < slotted.queuing_until => (due, reason),
-            Reason::LastCall if !demand.is_surging && medium.grid.slowness == 0 && has_pipes => (due, reason),
+            Reason::LastCall if !demand.is_surging && medium.grid.slowness == 0 && may_call_at_once => {
+                (due, reason)
+            }
             Reason::LastCall if !demand.is_surging => {
                 let slot = fit(due, medium.airtime(rate, SHORT_BYTES), true);
                 (slot.min(due.max(outlet.after(CALL_GAP))), reason)

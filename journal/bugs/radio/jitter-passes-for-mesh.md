@@ -1,0 +1,13 @@
+# Jitter and access points passed for a mesh
+
+**Found by** a model tester of the change to [floods](../../floods.md), before that was released.
+
+**How it showed.** On a plain radio with 15 to 50 ms of jitter, nodes sent each frame to each teammate. About 1% of the poses were late, some were refused, and bulk got a tenth. Access points lost half of their bulk or more.
+
+**Cause.** Jitter of a few gaps between frames makes the channel seem full, with as many early frames as a flood has. An access point's two hops met the threshold of two copies. One node's finding was enough for all.
+
+**Fix.** Where frames come together, only a standing queue of 90 ms counts. A flood takes 2.6 copies, and half a copy a radio at a known rate. Among five radios or more it takes two finders.
+
+**Cost.** None that showed on 80 drawn meshes. [The runs](../../regressions-of-speed.md#meshes).
+
+**Test.** `jitter_and_an_access_point_do_not_pass_for_a_mesh`.

@@ -1,0 +1,5 @@
+# What the work on the air made worse
+
+## Hidden nodes
+
+## Meshes
