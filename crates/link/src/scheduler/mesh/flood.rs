@@ -47,6 +47,8 @@ const JAM: Duration = ms(25);
 const WEIGHTS: [f64; 2] = [0.4, 4.5];
 /// It counts once at least if it has no jitter, all teammates are heard, and losses leave no more than this factor in doubt.
 const CLEAR_LOSS: f64 = 1.15;
+/// It then counts double from this many copies on, which no access point has. Or pipes may begin first, and leave no samples.
+const MANY_COPIES: f64 = 4.0;
 /// Behind jitter, one copy is not taken to go at over this many times the nominal rate.
 const JITTERY_RATE: f64 = 2.0;
 /// There it takes a queue that no jitter explains.
@@ -288,6 +290,8 @@ impl Flood {
         if !self.is_found && now > self.evidence.1 + SAMPLE_MEMORY {
             (self.evidence.0, self.sums) = Default::default();
         }
+        let is_unmistakable = is_clear && !is_jittery && taken >= one_copy * MANY_COPIES;
+        let weight = if is_unmistakable { weight * 2.0 } else { weight };
         self.evidence = ((self.evidence.0 + weight).min(SAMPLES[1] * 2.0), now);
         // Without a queue, a wait may be jitter, and a higher cost would only leave more air idle.
         if queue < JAM / 2 && self.found().is_some_and(|air| air * (radios as u32) < ms(1).mul_f64(taken)) {
