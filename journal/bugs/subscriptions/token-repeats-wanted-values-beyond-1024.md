@@ -12,6 +12,8 @@ The older value cannot stand in, since reads have shown the newer.
 **Fix.** A token keeps a mark for each such value. The low limit had also cleared out the marks of values whose prefix was deleted, which never have their turn. Those now go once the stream has been read to its end.
 Merging a token into a cursor took quadratic time in these marks, and is now linear.
 
-**What is left.** A token must fit in a request, so there is still a limit, of 100,000. A cursor is written whole at each acknowledgement, at about 20 bytes a mark.
+**What is left.** A token must fit in a request, so there is still a limit, of 100,000. A named cursor keeps 1,024, as before.
+I first raised its limit too. But it is written whole at each acknowledgement: a model tester's eight readers of 30,000 such values had the node write 412 MB in 15 s, and refuse its own writes.
+An entry for each mark would spare the disk, but each acknowledgement would still bring all of them, and 100,000 held the node for 0.12 to 0.2 s. That takes acknowledgements that carry only changes.
 
-**Tests.** `token-repeats-wanted-values-beyond-1024`, and `a_token_has_a_mark_for_each_of_many_early_values_until_their_turn_has_passed`.
+**Tests.** `token-repeats-wanted-values-beyond-1024`, whose `--cursor` is expected to fail, and `a_token_has_a_mark_for_each_of_many_early_values_until_their_turn_has_passed`.

@@ -3,10 +3,12 @@
 
 n1 has 3,000 keys. n0 rewrites them behind a backlog, on 1 Mbit/s, and n1 wants them. A program on n1 reads all there is, and stores its token.
 Once the backlog has arrived, it goes on from that token.
-Expected: each value comes once, as with `--control`, which has 1,000 keys.
+Expected: each value comes once, as with `--control`, which has 1,000 keys. --cursor: a named cursor has the token.
 """
+# Open variants: --cursor
 
 import os
+import sys
 import time
 
 import rille
@@ -32,9 +34,9 @@ first = {(it.key, it.version) for it in replay}
 lab.need(lambda: sum(key.startswith("far/") for key, _ in first) < 200, 0, "the backlog has arrived already")
 lab.need(lambda: level(n0, n1, seconds=120), 0, "the backlog does not arrive")
 time.sleep(1)
-second = [
-    (it.key, it.version) for it in rille.Client(n1.dir).subscribe("tile", token=replay.token(), follow=False)
-]
+rille.Client(n1.dir).acknowledge("reader", replay.token())
+start = {"cursor": "reader"} if "--cursor" in sys.argv else {"token": replay.token()}
+second = [(it.key, it.version) for it in rille.Client(n1.dir).subscribe("tile", **start, follow=False)]
 again = first.intersection(second)
 lab.verdict(
     not again and sum(key.startswith("near/") for key, _ in [*first, *second]) == count,

@@ -254,7 +254,7 @@ impl Node {
         let Subscribe { kinds, start, floors } = request;
         kinds.iter().try_for_each(|kind| self.type_def(*kind).map(drop))?;
         self.take_floors(now, &floors)?;
-        let starts_now = matches!(start, Start::Now);
+        let (starts_now, has_cursor) = (matches!(start, Start::Now), matches!(start, Start::Cursor(_)));
         let mut token = match start {
             Start::Token(token) => self.check_token(&token).map(|()| token)?,
             Start::Now => {
@@ -296,6 +296,8 @@ impl Node {
         subscription.settle_debts(&mut self.store, &mut token);
         if starts_now {
             subscription.skip_posts();
+        } else if has_cursor {
+            subscription.serve_cursor();
         }
         let id = SubscriptionId(self.next_call().0);
         self.subscriptions.insert(id, subscription);

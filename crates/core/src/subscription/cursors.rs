@@ -130,6 +130,8 @@ pub fn save(store: &mut Store, name: &str, kinds: &[TypeId], token: &Token) {
 /// The marks of `new`, and those of `old` that say more.
 fn merge(store: &Store, old: &Token, new: &Token) -> Token {
     let (mut old, mut new) = (old.clone(), new.clone());
+    // A cursor is written whole at each acknowledgement.
+    keys::trim(&store.schema, &mut new, &Token::default());
     let kinds: BTreeSet<_> = new.0.keys().map(|(kind, ..)| *kind).collect();
     for kind in kinds.into_iter().filter(|kind| store.schema.is_bulk_latest(*kind)) {
         let disks = [&old, &new].map(|token| stamps::disk_of(store, token, kind));

@@ -10,18 +10,20 @@ use rille_log::RunNo;
 use rille_types::{BootId, NodeId, TypeId, Version};
 use rille_wire::schema::Schema;
 
-use super::keys::mark_of_key;
+use super::keys::{MOST_KEYS, mark_of_key};
 use super::meaning::{MarkMeaning, meanings};
 use crate::{RecordId, Token};
 
-/// The most of these marks that a subscription keeps. Its token must fit in a request, and a mark takes up to 160 bytes there.
-pub(super) const MOST_EARLY: usize = 100_000;
+/// The most of these marks that a subscription keeps. Its token must fit in a request.
+const MOST_EARLY: usize = 100_000;
 
 #[derive(Default)]
 pub struct EarlyMarks {
     versions: BTreeMap<(TypeId, NodeId), BTreeMap<BootId, Version>>,
     /// The marks that the next event at an offset of each run replaces.
     passed: BTreeMap<RunNo, Vec<BootId>>,
+    /// Whether the token goes to a named cursor, which keeps only so many of each stream as of a time-sensitive one.
+    pub is_for_cursor: bool,
 }
 
 impl EarlyMarks {
@@ -49,6 +51,7 @@ impl EarlyMarks {
     ) -> (RecordId, Vec<BootId>) {
         let is_full = self.versions.values().map(BTreeMap::len).sum::<usize>() >= MOST_EARLY;
         let (marks, boot) = (self.versions.entry((kind, origin)).or_default(), mark_of_key(key));
+        let is_full = is_full || self.is_for_cursor && marks.len() >= MOST_KEYS;
         let crowded_out = is_full.then(|| marks.pop_first()).flatten();
         marks.insert(boot, version);
         (RecordId { kind, origin, boot, seq: 0 }, crowded_out.map(|(boot, _)| boot).into_iter().collect())

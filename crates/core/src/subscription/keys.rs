@@ -12,12 +12,11 @@ use rille_types::{BootId, NodeId, Time, TypeId};
 use rille_urgent::{Board, Post};
 use rille_wire::schema::Schema;
 
-use super::early::MOST_EARLY;
 use super::meaning::{MarkMeaning, meanings, select};
 use crate::{Mark, Record, RecordId, Token};
 
 /// The most keys of one type and origin that a token has marks for. The values of others may come again.
-const MOST_KEYS: usize = 1024;
+pub(super) const MOST_KEYS: usize = 1024;
 
 pub struct KeyMarks {
     /// For each stream, the keys that the token has marks for.
@@ -56,10 +55,9 @@ pub fn trim(schema: &Schema, token: &mut Token, kept: &Token) {
             streams.entry((kind, origin)).or_default().push((version, key));
         }
     }
-    for ((kind, _), mut marks) in streams {
-        let most = if schema.is_urgent(kind) { MOST_KEYS } else { MOST_EARLY };
+    for mut marks in streams.into_values() {
         marks.sort_unstable();
-        for (_, key) in marks.iter().rev().skip(most).filter(|(_, key)| !kept.0.contains_key(key)) {
+        for (_, key) in marks.iter().rev().skip(MOST_KEYS).filter(|(_, key)| !kept.0.contains_key(key)) {
             token.0.remove(key);
         }
     }

@@ -160,6 +160,11 @@ impl Subscription {
         self.posts.skip_old();
     }
 
+    /// Keeps its token as short as a named cursor is.
+    pub fn serve_cursor(&mut self) {
+        self.runs.serve_cursor();
+    }
+
     /// Notes what has changed. Returns whether the reader must be told.
     pub fn wake(&mut self, store: &Store, board: &Board, grown: &[RunNo]) -> bool {
         let news = grown.iter().filter(|no| self.runs.grown(store, **no)).count() > 0

@@ -109,6 +109,11 @@ impl RunCursor {
         self
     }
 
+    /// Keeps the token as short as a named cursor is.
+    pub fn serve_cursor(&mut self) {
+        self.early.is_for_cursor = true;
+    }
+
     /// The marks of a subscriber that has read all that it can. What waits here behind a hole or an earlier branch is still to come.
     pub fn token_of_all(store: &mut Store, kinds: &[TypeId]) -> Token {
         let durable = |store: &Store| -> u64 {

@@ -667,6 +667,12 @@ fn a_token_has_a_mark_for_each_of_many_early_values_until_their_turn_has_passed(
                 token.advance(&event);
                 given += usize::from(event.record.is_some_and(|it| it.key.starts_with("near/")));
             }
+            team.nodes[1].set_cursor(team.now, "acknowledged", Some(&token)).unwrap();
+            for name in ["acknowledged", "new"] {
+                let (subscription, mut token) = team.subscribe(1, LATEST, Start::Cursor(name.into()));
+                team.drain(1, subscription).iter().for_each(|event| token.advance(event));
+                assert!(token.0.len() < 1030, "a cursor is written whole, so it must stay short");
+            }
             if is_deleted {
                 crate::prefixes::delete_prefix(&mut team, 0, "near/");
             }
