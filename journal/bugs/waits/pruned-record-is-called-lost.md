@@ -14,7 +14,7 @@
 
 The writer cannot tell the last for itself: the team's epoch names no node, and rises only when a hold ends.
 
-**Cost.** A flag in the probe, and up to 15 more ranges in `P`. A carrier that restarts forgets the flag, which turns "lost" into "unknown".
+**Cost.** A flag in the probe, and up to 15 more ranges in `P`. At first that entry always had a further byte, and was saved for claim messages too. Those few bytes led `a_voter_is_refilled_at_the_limit_of_names` into a stall of full disks, which other sizes of disk also show without them. A carrier that restarts forgets the flag, which turns "lost" into "unknown".
 Where the team has given up more holes than it lists, a record among them that no node has still counts as lost.
 
 **Tests.** `keep-250411` among the regressions, and `a_record_stays_replicated_when_its_only_keeper_loses_its_disk_after_both_have_pruned_it`. The simulator's checker still takes "unknown" for "lost".

@@ -12,6 +12,6 @@ My first fix demanded the later time in any case. The tester then drew a rewrite
 
 **What is left.** With one sign or none, the value counts as lost to an older one. That is wrong if the clock was slow and the backup had not yet saved the acknowledgement.
 
-**Test.** `a_value_that_a_later_disk_has_replaced_is_not_lost_when_a_restore_brings_it_back`.
+**Test.** `a_value_that_a_later_disk_has_replaced_is_not_lost_when_a_restore_brings_it_back`. The test after it, of what is left, is expected to fail.
 
 The same tester traced the subscription that had once missed a wanted value to its own checker: a subscription gets one early only in place of an older value, as the guide says.
