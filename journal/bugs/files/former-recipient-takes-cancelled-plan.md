@@ -6,8 +6,12 @@
 
 **Cause.** The origin keeps a cancelled file's note until its recipients have it, and went by the present `to`.
 
-**Fix.** It waits for each node that has a note on the file. Once the team has had a revision it waits for every voter and member, since one may have got the file unheard.
+**Fix.** It waits for each node that has a note on the file. For a file from an earlier revision it waits for every teammate but the relays, since one may have got it unheard. So a manifest names its revision.
 
-**Cost.** In such a team, any absent voter or member keeps the notes of cancelled files, as it does for a type without a `to`.
+**Wrong guess.** The first form waited for every voter and member once the team had had any revision. A model tester showed that it missed a named observer, and that one absent rover then kept the note of every later cancelled file.
 
-**Test.** `former-recipient-takes-cancelled-plan`, also with `--unheard`.
+**Cost.** Two bytes in a manifest after a revision. A node that is away across one keeps the notes of the cancelled files from before it.
+
+**Open.** An observer that no `to` names is waited for only if its note has come. Waiting for all would let one laptop that never returns keep every cancelled file's note on every node.
+
+**Test.** `former-recipient-takes-cancelled-plan` with its variants, and `cancelled-notes-pile-up-after-revision`. `--unnamed` is expected to fail.

@@ -2,9 +2,11 @@
 
 The rover's node has a good plan and a later, wrong one, and drives away. The lander cancels the wrong one, a revision takes the rover out of
 the type's `to`, and the lander sends 1,010 pictures. The rover comes back, and a program asks for `plan`. Expected: the good one.
---unheard: a relay has brought the plans, so the lander has not heard that the rover has them. --control: 900 pictures.
+--unheard: a relay has brought the plans, so the lander has not heard that the rover has them.
+--observer: the rover is one. --unnamed: the type has no `to`, and there is no revision. --control: 900 pictures.
 """
-# Variants: --unheard
+# Variants: --unheard, --unheard --observer
+# Open variants: --unheard --observer --unnamed
 
 import os
 import sys
@@ -15,19 +17,19 @@ import rille
 from files_lab import CONTROL, Team, folder, made, need, verdict
 from revision_lab import apply, await_revision, table
 
+UNHEARD, OBSERVER, UNNAMED = (f"--{it}" in sys.argv for it in ("unheard", "observer", "unnamed"))
 pictures = '\n[[type]]\nname = "picture"\npolicy = "all"\nurgency = "key"\nfiles = true\nto = ["mule"]\n'
 team = Team(
     "lander",
-    "rover",
+    "rover" + "=observer" * OBSERVER,
     "mule",
     "puck=relay",
     rate_bps=20_000_000,
-    to=["rover"],
+    to=None if UNNAMED else ["rover"],
     change=lambda text: text + pictures,
 )
 lander, rover, mule, puck = team.start()
-need(lambda: all(node.json("status").get("voting") for node in team.nodes[:3]), 90, "the team does not meet")
-UNHEARD = "--unheard" in sys.argv
+need(lambda: all(node.json("status").get("voting") for node in (lander, mule)), 90, "the team does not meet")
 team.groups([lander, puck if UNHEARD else rover])
 for content in (b"good", b"wrong"):
     plan = made("plan", content + b" " + os.urandom(20_000))
@@ -45,7 +47,7 @@ if not UNHEARD:
     )
 team.groups([lander, mule])
 assert lander.call("transfers", "--cancel", "file", "plan", "--id", sent["id"]).returncode == 0
-apply(lander, lambda file: table(file, "file").update(to=["mule"]), lander, mule)
+UNNAMED or apply(lander, lambda file: table(file, "file").update(to=["mule"]), lander, mule)
 client, path = rille.Client(lander.dir), made("picture", b"x")
 for number in range(900 if CONTROL else 1010):
     client.send_file("picture", path, name=f"picture-{number}")
@@ -56,7 +58,7 @@ need(
 )
 time.sleep(3)
 team.groups([lander, mule, rover])
-await_revision(1, rover)
+UNNAMED or await_revision(1, rover)
 noted = lambda node: {note.key for note in rille.Client(node.dir).scan("rille.files")}
 need(lambda: noted(rover) - {sent["id"]} == noted(lander) - {sent["id"]}, 90, "the rover does not catch up")
 need(lambda: rover.json("status").get("in_step"), 90, "the rover is not in step")

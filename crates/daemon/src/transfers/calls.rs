@@ -149,7 +149,9 @@ impl Worker {
         let known = rivals.chain(taken).chain(own).fold(0, u64::max);
         let (origin, sent_ms) = (self.catalog.me.clone(), now_ms().max(known.saturating_add(1)));
         let (epoch, follows) = (None, self.catalog.ahead_of(sent_ms));
-        let manifest = Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch, follows };
+        let revision = self.shared.identity.revision();
+        let manifest =
+            Manifest { kind, name, origin, size, sha256, offered, carry, sent_ms, epoch, follows, revision };
         // A call whose answer was lost is repeated. But a recipient that has dropped the last one needs a new file.
         let is_awaited = |file: &Transfer| {
             file.recipients.iter().all(|it| {
@@ -159,8 +161,13 @@ impl Worker {
         let is_same = |file: &Transfer| {
             self.sender.files.get(&file.id).is_some_and(|it| {
                 it.manifest.sent_ms > self.catalog.cancelled_ms
-                    && Manifest { sent_ms, epoch, follows: manifest.follows.clone(), ..it.manifest.clone() }
-                        == manifest
+                    && Manifest {
+                        sent_ms,
+                        epoch,
+                        follows: manifest.follows.clone(),
+                        revision,
+                        ..it.manifest.clone()
+                    } == manifest
             })
         };
         // Any later file of that name may have taken it from the last, also one that is cancelled or that the log has lost.

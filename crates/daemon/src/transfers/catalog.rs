@@ -142,10 +142,11 @@ impl Catalog {
             .chain(self.progress.range(ids).map(|(id, _)| *id))
     }
 
-    /// Whether a [read](Self::read) has shown that an own file's notes were deleted after it was sent.
+    /// Whether a [read](Self::read) has shown that an own file's notes were deleted after it was sent. Within an epoch, an origin deletes
+    /// only blocks that it has passed. The times would not tell, since a file's may be that of a teammate's clock.
     pub fn is_swept(&self, id: FileId, file: &Manifest) -> bool {
-        let deletion = Version::from(self.client.deletion_floor(FILE_NOTES, &id_text(id)));
-        (deletion.epoch(), deletion.wall_ms()) > file.rank()
+        let deletion = self.client.deletion_floor(FILE_NOTES, &id_text(id));
+        deletion > 0 && file.epoch.is_some_and(|epoch| Version::from(deletion).epoch() >= epoch)
     }
 
     pub fn forget(&mut self, id: FileId) {
@@ -211,11 +212,11 @@ impl Catalog {
         self.recipients_among(&file.kind, &file.origin, self.team.everyone() & self.roles.keepers())
     }
 
-    /// The unretired teammates that may have an own file. Before a revision, any voter or member may have been in its `to`.
+    /// The unretired teammates that may have an own file. In an earlier revision, any but a relay may have been in its `to`.
     pub fn possible_holders<'a>(&'a self, id: FileId, file: &'a Manifest) -> impl Iterator<Item = &'a str> {
-        let is_revised = self.shared.identity.revision() > 0;
+        let is_revised = self.shared.identity.revision() > file.revision;
         let may_have = move |(node, name): &(NodeId, &str)| {
-            let was_sent = is_revised && self.roles.keepers().contains(*node)
+            let was_sent = is_revised && self.roles.readers().contains(*node)
                 || self.awaited(file).any(|it| it == *name);
             !file.offered && was_sent || self.progress.get(&id).is_some_and(|notes| notes.contains_key(*name))
         };

@@ -38,7 +38,9 @@ pub enum Note {
 impl Note {
     pub fn encode(&self) -> Vec<u8> {
         match self {
-            Self::Manifest(manifest, _) if !manifest.follows.is_empty() => encode(&(self, &manifest.follows)),
+            Self::Manifest(Manifest { follows, revision, .. }, _) if !follows.is_empty() || *revision > 0 => {
+                encode(&(self, follows, revision))
+            }
             _ => encode(self),
         }
     }
@@ -46,10 +48,10 @@ impl Note {
     pub fn decode(payload: &[u8]) -> Option<Self> {
         // A recipient's note of 0.6.0 lacks the last three fields. What is left over is ignored.
         match postcard::take_from_bytes(&[payload, &[0; 3]].concat()).ok()? {
-            (Self::Manifest(manifest, source), rest) => Some(Self::Manifest(
-                Manifest { follows: postcard::from_bytes(rest).ok()?, ..manifest },
-                source,
-            )),
+            (Self::Manifest(manifest, source), rest) => {
+                let (follows, revision) = postcard::from_bytes(rest).ok()?;
+                Some(Self::Manifest(Manifest { follows, revision, ..manifest }, source))
+            }
             (progress, _) => Some(progress),
         }
     }
@@ -74,6 +76,9 @@ pub struct Manifest {
     /// forgotten, so no time can be sure to outrank them. It is encoded at the end of a note or a state, where 0.8.0 had nothing.
     #[serde(skip)]
     pub follows: Vec<Place>,
+    /// The revision of the team in which it was first sent. It is encoded behind those.
+    #[serde(skip)]
+    pub revision: u32,
 }
 
 /// As much of a manifest as orders the files of a name.

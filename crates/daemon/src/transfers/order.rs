@@ -64,6 +64,7 @@ mod tests {
             carry: false,
             sent_ms,
             epoch: Some(0),
+            revision: 0,
             follows: follows.iter().map(|it| Place::of(it)).collect(),
         }
     }

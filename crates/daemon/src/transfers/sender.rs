@@ -179,6 +179,7 @@ impl Sender {
 
     /// Gives a file that is sent again its new time, since a teammate may have sent another of its name meanwhile.
     pub fn renew(&mut self, catalog: &Catalog, shelf: &Shelf, id: FileId, manifest: Manifest) -> Result<()> {
+        let manifest = Manifest { revision: self.files[&id].manifest.revision, ..manifest };
         let mut file = Outgoing { manifest, ..self.files[&id].clone() };
         // A recipient may have taken it, and could ask again only by a carrier.
         if file.manifest.carry && !file.manifest.offered && file.queue.is_empty() {

@@ -170,10 +170,11 @@ fn remove(path: PathBuf) -> Result<bool> {
 }
 
 fn checked(saved: &Saved) -> Vec<u8> {
-    let state = match saved {
-        Saved::Outgoing(file) => encode(&(saved, &file.manifest.follows, file.accepted_in)),
-        Saved::Incoming(file) => encode(&(saved, &file.manifest.follows, None::<u64>)),
+    let (manifest, accepted_in) = match saved {
+        Saved::Outgoing(file) => (&file.manifest, file.accepted_in),
+        Saved::Incoming(file) => (&file.manifest, None),
     };
+    let state = encode(&(saved, &manifest.follows, accepted_in, manifest.revision));
     [&crc32fast::hash(&state).to_le_bytes(), &state[..]].concat()
 }
 
@@ -184,16 +185,17 @@ pub fn decode(checked: &[u8], has_bytes: bool) -> Option<Saved> {
     let padded = [state, &flags].concat();
     let (mut saved, rest) = postcard::take_from_bytes(&padded).ok()?;
     // One of 0.8.0 has nothing further.
-    let (follows, accepted_in): (Vec<Place>, _) =
+    let (follows, accepted_in, revision): (Vec<Place>, _, _) =
         if rest.len() > flags.len() { postcard::from_bytes(rest).ok()? } else { Default::default() };
-    match &mut saved {
+    let manifest = match &mut saved {
         Saved::Outgoing(file) => {
             // It lacks that flag too. An emptied copy is still there.
-            file.is_emptied &= has_bytes;
-            (file.manifest.follows, file.accepted_in) = (follows, accepted_in);
+            (file.is_emptied, file.accepted_in) = (file.is_emptied && has_bytes, accepted_in);
+            &mut file.manifest
         }
-        Saved::Incoming(file) => file.manifest.follows = follows,
-    }
+        Saved::Incoming(file) => &mut file.manifest,
+    };
+    (manifest.follows, manifest.revision) = (follows, revision);
     (u32::from_le_bytes(*checksum) == crc32fast::hash(state)).then_some(saved)
 }
 
@@ -215,6 +217,7 @@ mod tests {
             );
             assert!(!file.is_cancelled && !file.is_emptied);
             (file.manifest.follows, file.accepted_in) = (vec![Place { origin: 1, rank: (2, 3) }], Some(4));
+            file.manifest.revision = 5;
             let new = checked(&Saved::Outgoing(file.clone()));
             let Some(Saved::Outgoing(read)) = decode(&new, has_bytes) else { panic!("it is damaged") };
             assert_eq!((read.manifest, read.accepted_in), (file.manifest, Some(4)));
