@@ -258,11 +258,11 @@ pub(crate) fn open_disk(dir: &NodeDir) -> Result<FsDisk> {
     Ok(disk)
 }
 
-/// Closes `log/` and `files/` to all but their owner, as after a copy from a stick with exFAT. The log must be open: it has then
-/// looked for the signs of a restore, of which a new mode is one.
+/// Closes `log/` and `files/` to all but their owner if they are open to all, as after a copy from a stick with exFAT. The log must be
+/// open: it has then looked for the signs of a restore, of which a new mode is one. A mode for the group alone is an operator's choice.
 pub(crate) fn keep_private(dir: &NodeDir) {
     for path in [dir.log(), dir.files()] {
-        let Some(mode) = fs::metadata(&path).map(|it| it.mode()).ok().filter(|mode| mode & 0o077 != 0) else {
+        let Some(mode) = fs::metadata(&path).map(|it| it.mode()).ok().filter(|mode| mode & 0o007 != 0) else {
             continue;
         };
         let close = || {

@@ -9,5 +9,6 @@
 **Fix.** The export has the mode 0600, also where it replaces a file.
 
 A start closes `log/` and `files/` to others. A new mode is a sign of a restore, so it does that once the log has looked for signs, and then makes the directory's two times equal again.
+It leaves a mode that opens them only to the group. A model tester showed why: a set-up that keeps `log/` at 0750 set that again, and each start after a crash passed for a restore (`kept-mode-passes-for-restore`).
 
 **Test.** `tests/bugs/fixed/export-is-readable-by-all.py`, also with `--log`.

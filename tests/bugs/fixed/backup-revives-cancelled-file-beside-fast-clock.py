@@ -40,7 +40,7 @@ client, picture = rille.Client(rover.dir), made("picture", b"x")
 for number in range(1050):
     client.send_file("file", picture, name=f"picture-{number}")
 for node in team.nodes:
-    need(lambda node=node: wrong not in noted(node) and len(noted(node)) < 1003, 90, "no file is forgotten")
+    need(lambda node=node: wrong not in noted(node) and len(noted(node)) < 1025, 90, "no file is forgotten")
 
 rover.kill(), blank_disk(rover, lab.FOLDER / "backup"), rover.start()
 need(lambda: rover.json("status").get("catching_up") == [], 90, "the rover does not catch up")

@@ -40,7 +40,7 @@ for number in range(1050):
     client.send_file("file", picture, name=f"picture-{number}")
     client.remove_file("file", f"picture-{number}")
 for node in rover, lander:
-    need(lambda: len(noted(node)) <= 1002, 120, "no file is forgotten")
+    need(lambda: len(noted(node)) <= 1010, 120, "no file is forgotten")
 team.groups(team.nodes)
 done = lander.call("receive", "file", "scan", "--into", into := folder(), "--timeout", "45s")
 got = [path.read_bytes() for path in into.iterdir()]

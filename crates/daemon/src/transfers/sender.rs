@@ -304,6 +304,10 @@ impl Sender {
         let mut ended: Vec<_> =
             ended.map(|(id, (manifest, source))| (*id, manifest.clone(), *source)).collect();
         ended.sort_by_cached_key(|(id, ..)| std::cmp::Reverse(catalog.versions.get(id).copied()));
+        // Versions fall when a fast clock is set, so the last that were sent stay too.
+        let mut ranks = Vec::from_iter(ended.iter().map(|(_, manifest, _)| manifest.rank()));
+        ranks.sort_unstable();
+        let last_old = ranks.into_iter().rev().nth(ENDED_FILES);
         let mut forgotten = BTreeSet::new();
         for (place, (id, manifest, source)) in ended.into_iter().enumerate() {
             let waits = |catalog: &Catalog, node| {
@@ -324,6 +328,7 @@ impl Sender {
             {
                 catalog.write(id, Note::Manifest(manifest, Source::Delivered)).await?;
             } else if place >= ENDED_FILES
+                && Some(manifest.rank()) <= last_old
                 && Some(id) != last
                 && !self
                     .files
