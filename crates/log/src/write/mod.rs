@@ -190,7 +190,8 @@ impl Writer {
         }
         let written = loop {
             match self.write(plan) {
-                Err(error) if reserve::is_lack_of_room(&error) && self.reserve.release(plan.bytes.len()) => {}
+                Err(error)
+                    if reserve::is_lack_of_room(&error) && self.reserve.release(self.unwritten(plan)) => {}
                 Err(error)
                     if reserve::is_lack_of_room(&error)
                         && self.tail.is_none()
@@ -232,6 +233,13 @@ impl Writer {
         }
         disk.sync_soon(SYNCED, self.stamp.as_ref().map(|stamp| &*stamp.file));
         Ok(syncs_proof)
+    }
+
+    /// How much of a commit lies beyond the tail's length, after a write that has taken the free room.
+    fn unwritten(&self, plan: &Plan) -> usize {
+        let size = self.tail.as_ref().and_then(|tail| tail.file.size().ok()).unwrap_or(0);
+        let written = size.saturating_sub(plan.position.into()) as usize;
+        plan.bytes.len().checked_sub(written).filter(|rest| *rest > 0).unwrap_or(plan.bytes.len())
     }
 
     /// Makes the reserve's file the tail's, for a disk that has no inode left. Returns whether it did.

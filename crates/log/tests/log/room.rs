@@ -287,3 +287,16 @@ fn a_commit_that_finds_no_room_leaves_the_tail_its_own() {
     log.insert(0, 0, &[7; 20_000]);
     log.commit(0).unwrap();
 }
+
+#[test]
+fn a_commit_can_take_the_free_room_and_the_reserve_together() {
+    let disk = SimDisk::new(0);
+    let mut log = open(&disk, Some(4 << 20));
+    save_pose(&mut log, 0).unwrap();
+    disk.set_capacity(Some(disk.used() + 250_000));
+    log.refresh_room();
+    assert!(log.room() > 350_000);
+    log.insert(0, 0, &[7; 300_000]);
+    log.commit(0).unwrap();
+    save_pose(&mut log, 1).unwrap();
+}
