@@ -1136,7 +1136,7 @@ Three rules were too strict at first, and were changed before they were merged:
 - A node catches up again whenever a teammate brings more of its lost disk (`contacts` 1 and 38). So the rule waits until the team has been together.
 - Both marks can return within a boot, when the reader hears of a further boot of the lost disk (`everything-1152`) or restarts (`crashes` 83). That is an honest "unknown".
 - Two cases showed the open bug of missed boots, which a teammate's fault had excused. The checker now objects in words of their own, and the tests allow those in any case, since each change of a frame picks others.
-  That is **eased in one case**: a team without any fault used to fail the tests with that known bug. The reader must have had nothing of the origin's last five boots.
+  That is **eased in one case**: a team without any fault used to fail the tests with that known bug. The reader must have had nothing of the origin's last five boots, or a disk fault.
 
 These excuses remain, and are wider than their reasons: a misled node, or one with an unnoticed fault, may refuse reads until the run's end. A wait's "received" for an `all` record is judged only at the end once either disk has failed.
 
@@ -1168,3 +1168,10 @@ The files keep their seeds, since the next change of the scheduler would hide th
 | `everything-200074`, +1 | A time-sensitive record has a mark without a fault, and the checker does not put that down to missed boots. |
 | `large-111021723`, +14 | A wait never ends. |
 | `networks-200079`, +2 | A record expires unreplicated beside a neighbour. |
+
+### A second model's check of those
+
+By reading, it found the yard, the rover, the pause, the swarm's limits and the endings stricter, and the marks of missed boots narrow enough. That rule has no test in the checker.
+
+- The slow mesh's margin grew with a regression, so nine runs could have been late by any amount. It is now at most 150. The form with 240 seeds nearly always caught half as many late again, so this one is still weaker there.
+- A shaper's single run must have 4 Mbit/s, where it was 5 and then 3.5. The least that was measured is 4.45.

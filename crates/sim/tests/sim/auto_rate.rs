@@ -185,7 +185,8 @@ fn a_slow_mesh_is_no_later_at_a_measured_rate() {
     });
     // Either is late on one seed in six, so chance decides which sum is higher. Three standard errors are about two fifths of one.
     let squares = runs[0].iter().zip(&runs[1]).map(|(one, other)| one.0.abs_diff(other.0).pow(2));
-    let chance = 3 * squares.sum::<u64>().isqrt();
+    // A few runs that collapse must not widen that.
+    let chance = (3 * squares.sum::<u64>().isqrt()).min(150);
     let [declared, measured] = runs.map(|runs| total(&runs));
     assert!(measured.0 <= declared.0 + chance, "{measured:?} {declared:?}, of which {chance} may be chance");
     assert!(measured.1 > declared.1 * 0.93, "{measured:?} {declared:?}");

@@ -43,7 +43,7 @@ fn fast_teammates_do_not_jam_a_slow_bridge() {
         for report in &reports {
             let slow_bps =
                 report.worst_node_share * report.types["tile"].owed_bytes as f64 / 3.0 * 8.0 / 20.0;
-            assert!(report.goodput_bps > 3.5e6 && slow_bps > rate * 0.2, "{shaper}: {slow_bps}\n{report}");
+            assert!(report.goodput_bps > 4e6 && slow_bps > rate * 0.2, "{shaper}: {slow_bps}\n{report}");
         }
         // Single runs have 4.4 to 9 Mbit/s with one writer.
         let goodput = reports.iter().map(|report| report.goodput_bps).sum::<f64>() / reports.len() as f64;
