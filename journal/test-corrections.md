@@ -1175,3 +1175,8 @@ By reading, it found the yard, the rover, the pause, the swarm's limits and the 
 
 - The slow mesh's margin grew with a regression, so nine runs could have been late by any amount. It is now at most 150. The form with 240 seeds nearly always caught half as many late again, so this one is still weaker there.
 - A shaper's single run must have 4 Mbit/s, where it was 5 and then 3.5. The least that was measured is 4.45.
+
+## A fast mesh's first seconds
+
+`a_mesh_that_proves_fast_is_not_flooded_at_once` was expected to fail because `"auto"` was later than a declared rate. On 16cb99f1 that rested on one late record against none in 24 runs, and a change of frames made it one against five.
+Over 120 runs the two have 28 and 14, and 16cb99f1 has 11 and 4. The test now plays 144 runs of `"auto"` under the same limit of 120, and is expected to fail its demand for none.

@@ -8,6 +8,6 @@
 
 **Fix.** Where frames come together, only a standing queue of 90 ms counts. A flood takes 2.6 copies, and half a copy a radio at a known rate. Among five radios or more it takes two finders.
 
-**Cost.** None that showed on 80 drawn meshes. [The runs](../../regressions-of-speed.md#meshes).
+**Cost.** A model tester's mesh of ten, whose copies collide, is no longer found: `colliding-mesh-is-not-found`. It is as late as in 0.8.0. [The runs](../../regressions-of-speed.md#meshes).
 
 **Test.** `jitter_and_an_access_point_do_not_pass_for_a_mesh`.

@@ -48,8 +48,8 @@ const FAST_MICROS: i64 = 1000;
 const HELD_TIME: Duration = Duration::from_millis(100);
 /// For this long after a change of the rate, a neighbour may tell lags that are reckoned by the last.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
-/// The next step of a rise comes within this time.
-const RISING_TIME: Duration = Duration::from_secs(8);
+/// After a rise to the nominal rate, any further one shows within this time.
+const RISING_TIME: Duration = Duration::from_secs(5);
 
 pub struct AutoRate {
     nominal: Rate,
@@ -323,7 +323,7 @@ impl AutoRate {
             self.byte_time.forget();
             self.ceiling = RateCeiling::new(self.last.len());
         }
-        if self.rate() < finding.rate && finding.rate < Rate::MOST {
+        if self.rate() < finding.rate && finding.rate == self.nominal {
             self.rising_until = self.heard_at + RISING_TIME;
         }
         // A rise may be a mistake, which must not stand for so long.

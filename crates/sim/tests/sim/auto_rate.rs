@@ -215,22 +215,20 @@ fn a_fast_radio_is_found_behind_jitter() {
 }
 
 /// The late deliveries in the first 4 s on a line of eight that routes, and floods at 6 Mbit/s.
-fn late_on_fast_mesh(radio: &str) -> u64 {
-    let body = format!(
-        r#"duration = "4s"
-        radio = {{ routing = "mesh", frame_overhead_us = 200, hop_latency = "2ms", loss = 0.05, {radio} }}
-        topology = [{{ lines = [["a", "b", "c", "d", "e", "f", "g", "h"]], rate_bps = 6_000_000 }}]"#
-    );
-    play_seeds(24, ["abcdefgh", "e"], "500ms", &body).0
+fn late_on_fast_mesh() -> u64 {
+    let body = r#"duration = "4s"
+        radio = { routing = "mesh", frame_overhead_us = 200, hop_latency = "2ms", loss = 0.05, declared = false }
+        topology = [{ lines = [["a", "b", "c", "d", "e", "f", "g", "h"]], rate_bps = 6_000_000 }]"#;
+    play_seeds(144, ["abcdefgh", "e"], "500ms", body).0
 }
 
-/// The second demand is an open bug, which the known issues list. At the full load from the start, 200 were late.
+/// The second demand is an open bug, which the known issues list. At the full load from the start, 200 were late in 24 runs.
 #[test]
-#[should_panic(expected = "later than at the declared rate")]
+#[should_panic(expected = "some are late")]
 fn a_mesh_that_proves_fast_is_not_flooded_at_once() {
-    let [declared, measured] = ["declared = true", "declared = false"].map(late_on_fast_mesh);
+    let measured = late_on_fast_mesh();
     assert!(measured <= 120, "{measured} are late");
-    assert!(measured <= declared, "it is later than at the declared rate: {measured} {declared}");
+    assert!(measured == 0, "some are late: {measured}");
 }
 
 /// What a broadcast cost at the nominal rate would keep pipes open, which carry half as much here.

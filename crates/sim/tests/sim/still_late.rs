@@ -157,3 +157,8 @@ fn the_writers_of_conflicts_59_are_in_time() {
 fn a_mesh_whose_fast_links_fall_is_still_late() {
     expect_break("fast-links-of-mesh-fall");
 }
+
+#[test]
+fn a_mesh_whose_copies_collide_is_still_not_found() {
+    expect_break("colliding-mesh-is-not-found");
+}

@@ -39,6 +39,8 @@ use crate::{Links, Piping, SAME_LINK};
 
 /// A link is fast if a frame takes less than this share of the least that a broadcast does.
 const FAST_SHARE: f64 = 0.7;
+/// During a rise it takes this share. Other links may only seem to beat broadcasts, and would leave none to measure the rate by.
+const RISING_SHARE: f64 = 0.15;
 /// One that has been in use for this long has been worth it.
 const LEAST_VISIT: Duration = ms(1500);
 /// So has one that has sent this many frames.
@@ -79,6 +81,8 @@ pub struct Pipes {
     piping: Piping,
     /// Whether it may have pipes. A radio that is faster than declared has been left air on purpose.
     is_allowed: bool,
+    /// Whether broadcasts may be faster than the rate that they have just risen to.
+    is_rising: bool,
     /// Whether mission-critical records wait for this node's broadcasts, which then do not give way.
     has_critical: bool,
     review_at: Time,
@@ -128,6 +132,7 @@ impl Pipes {
             others_flying: 0.0,
             piping: Piping::default(),
             is_allowed: false,
+            is_rising: false,
             has_critical: false,
             review_at: now,
             reviewed_at: now,
@@ -343,7 +348,8 @@ impl Pipes {
             let is_real = spacing + Duration::from_secs_f64(medium.delay.jitter()) < frame
                 || pipe.trip() < frame + medium.flight_time() * 2
                 || pipe.proved.is_some_and(|time| time < frame);
-            pipe.is_open = is_real && spacing < self.broadcasts.hop().mul_f64(FAST_SHARE);
+            let share = if self.is_rising { RISING_SHARE } else { FAST_SHARE };
+            pipe.is_open = is_real && spacing < self.broadcasts.hop().mul_f64(share);
             if pipe.is_open {
                 self.search.refund(self.broadcasts.least().saturating_sub(spacing) * pipe.sent);
                 self.review_at = now;

@@ -99,7 +99,6 @@ impl Pipes {
     }
 
     /// Follows the links, the news and the time, and tells the medium what pipes need.
-    /// While the rate `is_rising`, they would only seem to beat broadcasts, and leave none to measure it by.
     pub(in crate::scheduler) fn advance(
         &mut self,
         now: Time,
@@ -116,7 +115,7 @@ impl Pipes {
             || is_mesh
             || is_as_declared
             || self.news.iter().any(|news| news.is_as_declared);
-        self.is_allowed &= !is_rising || is_mesh;
+        self.is_rising = is_rising && !is_mesh;
         self.follow_links(now, medium, links);
         self.search.advance(
             now,
