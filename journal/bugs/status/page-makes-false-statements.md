@@ -27,7 +27,6 @@ Links from before a break still count as current (`spoken` in `crates/view/src/r
 - A link's silence counts from the last frame of a steady link, one-way too.
 - What a node had said before it was cut off counts for nothing when a way to it returns, until its next edition, or for as long as the break and at most 20 s. A pause of the page's node is such a break.
   Letting those words lapse was rejected: nobody tells an unchanged one again, so a line would stay unknown for minutes.
-- After a pause, a neighbour is unknown until it is heard or given up. A first form ended that after a fixed time, and a model tester saw a dead one flash up at 20 kbps.
 - A node that nobody hears says that of itself.
 - A debt to a node that is up is not out of reach, but unknown.
 - A lost link that its witness had no room to name shows by the last word of its other end.

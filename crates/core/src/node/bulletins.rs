@@ -212,12 +212,12 @@ impl Node {
         let mut figures = flood.read(now, lifetime, BulletinPart::Figures, Figures::decode);
         let (nodes, owed) = (self.schema.team.everyone() - self.store.retired, self.bulk.owed(&self.store));
         let meeting = MEETING_TIME + self.links.intervals.idle_beacon * MEETING_BEACONS;
+        let is_meeting = now < flood.running_since + meeting;
         let mut own = self.with_debts(self.link_state(now, usize::MAX));
         // After a pause, each link is given time to show that it is still there.
-        let is_unheard = |node: &NodeId| self.links.last_arrival(*node) < Some(flood.running_since);
-        let unheard: NodeSet = own.neighbours.iter().filter(is_unheard).collect();
-        let is_meeting = now < flood.running_since + meeting || !unheard.is_empty();
-        own.neighbours -= unheard;
+        let is_unheard =
+            |node: &NodeId| is_meeting && self.links.last_arrival(*node) < Some(flood.running_since);
+        own.neighbours -= own.neighbours.iter().filter(is_unheard).collect();
         links.insert(me, Bulletin { age: Duration::ZERO, is_current: true, said: own });
         figures.insert(me, Bulletin { age: Duration::ZERO, is_current: true, said: self.figures(now) });
         Bulletins {

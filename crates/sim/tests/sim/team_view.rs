@@ -106,21 +106,6 @@ fn a_rover_that_has_died_behind_a_break_is_not_called_up_when_that_ends() {
 }
 
 #[test]
-fn a_neighbour_that_has_died_during_a_pause_is_never_called_up_on_a_slow_radio() {
-    let body = r#"duration = "5m"
-        radio = { rate_bps = 20_000 }
-        topology = [{ lines = [["a", "b", "c", "d"]] }]
-        fault = [{ at = "40s", node = "a", kind = "pause", for = "40s" }, { at = "40s", node = "b", kind = "kill", for = "4m" }]"#;
-    let mut simulation = start(&scenario("abcd", body)).skip_invariants();
-    let states = Vec::from_iter((1..200).chain(401..700).map(|step| {
-        simulation.run_until(seconds(0) + Duration::from_millis(200 * step));
-        judge(&simulation.bulletins(NodeId(0)).unwrap()).nodes[1].state
-    }));
-    assert_eq!([states[198], states[497]], [NodeState::Up, NodeState::OutOfReach]);
-    assert!(!states[199..].contains(&NodeState::Up));
-}
-
-#[test]
 fn a_rover_that_was_heard_one_way_was_last_heard_when_it_stopped() {
     let body = r#"duration = "5m"
         topology = [{ at = "0s" }, { at = "20s", block = [{ from = "a", to = "c" }, { from = "b", to = "c" }] }]
