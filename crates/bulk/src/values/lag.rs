@@ -3,7 +3,7 @@
 //! It notes how far its neighbours have come, and when it has that much it notes that anew. It is *late* once it has
 //! taken too long, and until it next gets there in time, or has neighbours of which none is ahead. Being alone changes nothing.
 //!
-//! A neighbour's early values lie beyond how far it has come. A full node takes none, so it is late while a neighbour's are not its own.
+//! A neighbour's early values lie beyond how far it has come. A full node takes none, so it is late while it lacks any bytes of the type, and a neighbour's are not its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -37,6 +37,8 @@ impl Bulk {
     pub(super) fn follow_lag(&mut self, cx: &Context, kind: TypeId) {
         let neighbours = comparable(cx, kind) & cx.store.teammates();
         let behind = cx.store.runs_of(kind).filter(|(no, run)| run.durable() < cx.store.known_end(*no));
+        let mut behind = behind.peekable();
+        let may_lack = behind.peek().is_some();
         let ends = Vec::from_iter(behind.filter_map(|(no, run)| {
             let furthest = neighbours.iter().map(|node| self.prefix_of(node, no)).max()?;
             (run.durable() < furthest).then(|| (no, furthest.min(cx.store.known_end(no))))
@@ -52,7 +54,7 @@ impl Bulk {
         let differs =
             |node| lag.early.get(&node).is_some_and(|sum| ![0, cx.store.early.digest(kind)].contains(sum));
         if !neighbours.is_empty() {
-            let is_kept_out = is_full(cx.store, kind) && neighbours.iter().any(differs);
+            let is_kept_out = may_lack && is_full(cx.store, kind) && neighbours.iter().any(differs);
             lag.kept_out_since = is_kept_out.then(|| lag.kept_out_since.unwrap_or(cx.now));
         }
     }

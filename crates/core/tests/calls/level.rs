@@ -665,6 +665,26 @@ fn a_full_node_is_not_in_step_without_a_neighbours_early_value() {
 }
 
 #[test]
+fn a_full_writer_stays_in_step_beside_a_neighbour_that_has_one_of_its_values_early() {
+    let mut team = Script::new(2, None);
+    team.team.radio.rate_bps = 250_000;
+    for node in 0..2 {
+        team.team.disk_budget = BUDGET.filter(|_| node == 0);
+        team.restart(node);
+    }
+    team.run(5);
+    let mut last = 0;
+    while team.write_all(0, LATEST, &[(&(last + 1).to_string(), &[7; 10_000])]).is_ok() {
+        last += 1;
+    }
+    let want = Want { kind: LATEST, keys: vec![last.to_string()], prefixes: Vec::new(), floors: Vec::new() };
+    team.nodes[1].want(team.now, want).unwrap();
+    team.run(45);
+    assert_eq!(team.nodes[1].early_values(), 1);
+    assert!(try_read(&mut team, 0).unwrap().in_step);
+}
+
+#[test]
 fn a_node_is_not_in_step_while_a_skipped_values_successor_is_behind_a_backlog() {
     let mut team = Script::new(4, None);
     team.team.radio.rate_bps = 1_000_000;
