@@ -6,12 +6,11 @@
 
 | cause | fix |
 | --- | --- |
-| With 1 ms of jitter, frames of 1.2 ms seemed to take 0.2. A burst then ran through the next home slots. | A burst is fitted by the time that the last ones took to be answered. |
+| With 1 ms of jitter, frames of 1.2 ms seemed to take 0.2. A burst then ran through the next home slots. | The pipe's answer asks for a pause once another neighbour has missed two of those. |
 | Large broadcasts waited behind bursts, which passed for a slow channel. Only the finder and its neighbours changed their grid. | Such frames are no samples beside busy pipes. |
 | After a change of rate, a node took the slowness of a neighbour that still had the old one, and kept that grid for 10 s. | A slowness counts only at the same rate. |
-| Nothing stopped a pipe whose listener no longer heard another neighbour. | The answer asks for a pause. |
 | A change of rate broke the finder's links for a second, so its finding counted as brought from elsewhere, for good. | That takes a silence of 3 s. |
 
-**Cost.** Bulk loses what it had taken from home slots. [The runs](../../regressions-of-speed.md#hidden-nodes).
+**Cost.** The pauses take about 3% of the bulk. [The runs](../../regressions-of-speed.md#hidden-nodes).
 
-**Tests.** `pipes_leave_the_home_slots_of_hidden_nodes_free` and `hidden_nodes_keep_one_grid_when_they_find_a_slow_rate`. The last two rows have no test of their own.
+**Tests.** `pipes_leave_the_home_slots_of_hidden_nodes_free` and `hidden_nodes_keep_one_grid_when_they_find_a_slow_rate`. The last row has no test of its own.

@@ -324,7 +324,7 @@ impl Pipes {
             }
             return;
         };
-        if !pipe.take(now, medium, answer, lag, slow) {
+        if !pipe.take(now, answer, lag, slow) {
             return;
         }
         let is_queued = pipe.last_trip > pipe.trip() + MOST_QUEUE;

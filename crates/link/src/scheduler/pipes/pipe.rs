@@ -24,8 +24,6 @@ const SPACING_MEMORY: Duration = ms(400);
 const LAG_MEMORY: Duration = ms(2000);
 /// A frame counts as this many times its least air, for the radio's back-off and retransmissions.
 pub const USUAL_AIR: f64 = 1.2;
-/// Broadcasts show only a part of the jitter, so it counts this many times.
-const JITTER_MARGIN: u32 = 2;
 /// A question is repeated this many times. No longer queue than this puts that off.
 const REMINDERS: u32 = 3;
 const USUAL_QUEUE: Duration = ms(50);
@@ -71,8 +69,6 @@ pub struct Pipe {
     pub is_slow: bool,
     /// The least that a burst has taken for each of its frames, by this node's clock.
     pub proved: Option<Duration>,
-    /// The same of late, without the steady delay.
-    pace: Least<Duration>,
     /// Of its frames, and of the answers.
     lags: [Least<FineClock>; 2],
     /// What the last answer took, and when it came.
@@ -119,17 +115,9 @@ impl Pipe {
         self.spacing.get(Duration::min)
     }
 
-    /// The most that this can be. Jitter brings frames together, but no burst is answered sooner for it.
-    fn most_spacing(&self, medium: &Medium) -> Option<Duration> {
-        let (spacing, jitter) = (self.spacing()?, Duration::from_secs_f64(medium.delay.jitter()));
-        Some((spacing + jitter * JITTER_MARGIN).min(self.pace.get(Duration::min)?).max(spacing))
-    }
-
     /// What a full frame is expected to take of a slot.
     pub fn frame_air(&self, medium: &Medium) -> Duration {
-        let broadcast = medium.intervals.full_frame;
-        let most = self.most_spacing(medium).unwrap_or_default().min(broadcast / 4);
-        self.spacing().unwrap_or(broadcast / 8).mul_f64(USUAL_AIR).max(most)
+        self.spacing().unwrap_or(medium.intervals.full_frame / 8).mul_f64(USUAL_AIR)
     }
 
     /// The round trip of a frame and its answer, if neither waits. It covers every hop, and no jitter can shorten it.
@@ -185,14 +173,7 @@ impl Pipe {
     }
 
     /// Takes an answer that has come with this `lag`, if its question is open. No spacing from `slow` on is a fast link's.
-    pub fn take(
-        &mut self,
-        now: Time,
-        medium: &Medium,
-        answer: PipeAnswer,
-        lag: FineClock,
-        slow: Duration,
-    ) -> bool {
+    pub fn take(&mut self, now: Time, answer: PipeAnswer, lag: FineClock, slow: Duration) -> bool {
         let place = self.questions.iter().position(|question| question.count == answer.count);
         let Some(question) = place.and_then(|place| self.questions.drain(..=place).next_back()) else {
             return false;
@@ -207,8 +188,6 @@ impl Pipe {
         // A burst's first frame follows no other.
         if let Some(spacing) = answer.spacing.map(Cost::time).filter(|_| question.frames > 1) {
             self.spacing.note(now, spacing, SPACING_MEMORY, Duration::min);
-            let pace = self.last_trip.saturating_sub(steady_delay(medium)) / question.frames;
-            self.pace.note(now, pace, SPACING_MEMORY, Duration::min);
             self.samples = self.samples.saturating_add(1);
             // A frame that follows lost ones seems slow too, but not all of a burst then take long.
             let took_long = least_lag.is_none_or(|least| {
