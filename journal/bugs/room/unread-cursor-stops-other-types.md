@@ -11,3 +11,7 @@
 **Cost.** Such a type has that much less room. A writer further away still fills with what it owes, as do the nodes in between.
 
 **Test.** The script of this name.
+
+**That fix was incomplete,** and the script failed once in CI. A fast writer can be full by the time it hears of the refusal, and what it owes then never drains. With either node paused at random, it failed in 2 runs of 36.
+Now a type also leaves that sixteenth while a neighbour with room is an eighth of the budget behind in it. It then failed in 1 run of 96, with longer pauses: a writer whose neighbour is out of range still fills up.
+`a_writer_that_outruns_the_air_leaves_room_for_other_types_when_a_cursor_stops_its_own` fails without that.

@@ -117,7 +117,13 @@ impl Bulk {
             let mut views = (roomy & cx.store.keepers(*no))
                 .iter()
                 .map(|node| &self.views[*no as usize].nodes[node.index()]);
-            views.any(|theirs| theirs.limit.is_some_and(|limit| limit <= theirs.prefix))
+            // A writer that is far ahead could be full by the time it hears of a refusal.
+            let (run, lead) = (&cx.store[*no], cx.store.largest_record() / 2);
+            let is_far_ahead =
+                |prefix: u64| run.name.origin == cx.store.me && run.end.saturating_sub(prefix) > lead;
+            views.any(|theirs| {
+                theirs.limit.is_some_and(|limit| limit <= theirs.prefix) || is_far_ahead(theirs.prefix)
+            })
         };
         let refused =
             self.active.iter().flatten().copied().filter(|no| cx.store.has_records(*no)).filter(is_refused);

@@ -41,7 +41,7 @@ impl Store {
         }
     }
 
-    /// Says which types a voter or member in range refuses, although it has room for others.
+    /// Says which types a voter or member in range refuses or is far behind in, although it has room for others.
     pub fn set_refused(&mut self, kinds: BTreeSet<TypeId>) {
         self.room.refused = kinds;
     }

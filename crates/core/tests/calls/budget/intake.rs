@@ -127,6 +127,38 @@ fn a_cursor_that_nobody_reads_stops_only_its_own_type() {
 }
 
 #[test]
+fn a_writer_that_outruns_the_air_leaves_room_for_other_types_when_a_cursor_stops_its_own() {
+    // The reader's node pauses, in some of these just before it stops taking the type.
+    for pause in (700..1600).step_by(20) {
+        let mut team = Script::new(2, BUDGET);
+        team.run(12);
+        team.events(1, ALL, Start::Cursor("leftover".into()));
+        for step in 0..5000 {
+            team.in_range[1] = !(pause..pause + 500).contains(&step);
+            team.call_write(0, ALL, &[("", &[1; 5000])]).ok();
+            team.step();
+        }
+        assert!(team.nodes[0].status(team.now).peers[0].owed_key > 1_000_000);
+        assert!(team.call_write(0, LATEST, &[("", &[1; 60_000])]).is_ok(), "{pause}");
+    }
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_writer_that_fills_while_away_has_room_for_other_types_beside_an_unread_cursor() {
+    let mut team = Script::new(2, BUDGET);
+    team.events(1, ALL, Start::Cursor("leftover".into()));
+    fill_up(&mut team, 0, ALL, 50_000);
+    team.in_range[1] = false;
+    team.run(30);
+    fill_up(&mut team, 0, ALL, 50_000);
+    team.in_range[1] = true;
+    team.run(30);
+    team.write(0, LATEST, "", &[1; 60_000]);
+}
+
+#[test]
 fn a_type_that_only_one_node_has_does_not_keep_the_others_from_draining() {
     for edited in 0..2 {
         let mut team = Script::new(2, BUDGET);
