@@ -53,6 +53,10 @@ const MANY_COPIES: f64 = 4.0;
 const JITTERY_RATE: f64 = 2.0;
 /// There it takes a queue that no jitter explains.
 const JITTERY_JAM: Duration = ms(90);
+/// No mesh is taken to carry a broadcast in less.
+const LEAST_AIR: Duration = Duration::from_micros(250);
+/// Nor at over this many times the rate that it goes by, which may only be assumed.
+const FASTER_RADIO: u32 = 3;
 /// From this many radios on, a finding that no other node has made too counts only for its finder, and for this long.
 const MANY_RADIOS: usize = 5;
 const LONE_TIME: Duration = Duration::from_secs(3);
@@ -88,6 +92,8 @@ pub struct Flood {
     /// When it was not, and whether two nodes have been finders at once since there was none.
     unfound_at: Time,
     is_seconded: bool,
+    /// When another node's frame last came, and until when the radio counts as having jitter.
+    heard_at: Time,
     jittery_until: Time,
     /// A frame's overhead, in bytes.
     overhead_bytes: usize,
@@ -109,6 +115,7 @@ impl Flood {
             is_found: false,
             unfound_at: Time::ZERO,
             is_seconded: false,
+            heard_at: Time::ZERO,
             jittery_until: Time::ZERO,
             overhead_bytes: OVERHEAD_BYTES[0],
             is_in_doubt: true,
@@ -161,6 +168,7 @@ impl Flood {
     /// Forgets what was judged against another rate.
     pub fn retime(&mut self) {
         (self.plain_until, self.is_in_doubt, self.once) = (Time::ZERO, true, None);
+        self.jittery_until = Time::ZERO;
     }
 
     /// Notes that a finding has ended. Unless it was refuted, the mesh may only have been quiet.
@@ -181,6 +189,16 @@ impl Flood {
     /// Notes a frame that was fanned out.
     pub fn note_copy(&mut self, frame: Broadcast) {
         self.shadow.note_copy(frame);
+    }
+
+    /// Notes jitter if a frame follows the last sooner than the radio can have carried it. Jitter that lets frames pass each other seldom brings them closer.
+    fn note_gap(&mut self, links: &Links, frame: Broadcast) {
+        if frame.times.is_some() {
+            let gap = frame.at - std::mem::replace(&mut self.heard_at, frame.at);
+            if gap < LEAST_AIR.max(links.intervals.top_rate.packet_time(frame.bytes) / FASTER_RADIO) {
+                self.jittery_until = frame.at + SAMPLE_MEMORY;
+            }
+        }
     }
 
     /// Drops a finding that has stayed this node's alone.
@@ -204,6 +222,7 @@ impl Flood {
         // The large frames by which one copy is timed become few, and may all have crossed several hops.
         self.once = if self.is_found && !is_slowed { self.once } else { None };
         let once = *self.once.get_or_insert(once);
+        self.note_gap(links, frame);
         if self.cost(now, radios).is_some_and(|flood| self.shadow.note(frame, [once, flood], radios)) {
             *self =
                 Self { plain_until: now + PROMPT_MEMORY, is_in_doubt: false, ..Self::new(self.told.len()) };
@@ -213,9 +232,6 @@ impl Flood {
         }
         // Single frames then seem faster than they are.
         let has_jitter = self.sample.has_jitter();
-        if has_jitter {
-            self.jittery_until = now + SAMPLE_MEMORY;
-        }
         let believed = links.intervals.base_rate.times(JITTERY_RATE);
         let once = FrameCost { rate: if has_jitter { once.rate.min(believed) } else { once.rate }, ..once };
         // The rate of single frames swings while it is new, and with the hops of those that are timed.
