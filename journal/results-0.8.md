@@ -186,7 +186,7 @@ Real nodes ran once each, on 7d1eabc8. The two simulations are of a0846d2f. One 
 - `bulk_makes_way_for_a_large_record` and `a_rate_that_is_not_declared_is_measured` fail on some other seeds, so a change that only reorders events can turn them red.
 - Seeds 30 and 59 of the conflicts' focus are [less late](bugs/time-sensitive/small-unicast-team-is-late.md), and are still left out of its count.
 - `test_a_file_survives_kills_at_both_ends` timed out in two runs at a load of over 100. At 41, twelve variants took 10 to 20 s of its 60. The cause is not traced.
-- At a load of 160, `bridge-volatile-misses-second-publisher --busy` once gave a frozen subscriber the newest message twice. That is not traced.
+- At a load of 160, `bridge-volatile-misses-second-publisher --busy` once gave a frozen subscriber the newest message twice. That was [traced later](test-corrections.md#the-newest-of-several-publishers-messages-may-come-twice), and is as documented.
 - One audit with `--mixed --unicast` drained slowly on a busy host, and was cut off without a verdict.
 - [Local speed](../docs/reference/local-speed.md) still has the figures of 0.6.0. Other figures of 0.6.0 were not taken again, and have left the manual. [Their entry](figures-0.6.md) has the runs.
 

@@ -1175,3 +1175,11 @@ By reading, it found the yard, the rover, the pause, the swarm's limits and the 
 
 - The slow mesh's margin grew with a regression, so nine runs could have been late by any amount. It is now at most 150. The form with 240 seeds nearly always caught half as many late again, so this one is still weaker there.
 - A shaper's single run must have 4 Mbit/s, where it was 5 and then 3.5. The least that was measured is 4.45.
+
+## The newest of several publishers' messages may come twice
+
+`bridge-volatile-misses-second-publisher --busy` failed once in CI, and once before, with `go, slow, stop, stop`. It freezes its subscriber as soon as that has a message, which can be before it has acknowledged that.
+The bridge then cannot know that `slow` came before `stop`, and publishes the newest again, as `details.md` has said since 0.8.0.
+With the subscriber's acknowledgements dropped by a firewall, this build and 0.8.0 both gave just that sequence, in one run each. With its requests for repair dropped too, both gave `go, stop, slow, stop`, so the repeat is needed.
+
+The test now takes a message that directly follows itself as one. It still demands all three, in order and ending on the newest, and with one publisher each just once.

@@ -6,6 +6,7 @@ With --control one publisher sends all three. With --busy the teammate's program
 """
 # Variants: --busy
 
+import itertools
 import signal
 import sys
 import time
@@ -39,4 +40,6 @@ for publisher, text in zip(publishers[:1] * 3 if CONTROL else publishers, texts)
         far.program.signal(signal.SIGCONT)
         until(lambda: text in far.texts, 10)
     until(lambda: text in far.texts, 3)
-verdict(far.texts == texts, f"{DDS}: on the robot a subscriber got {near.texts}; on the teammate {far.texts}")
+# The newest comes again if an older publisher's message was unacknowledged, and so may have come after it (details.md).
+got = far.texts if CONTROL else [text for text, _ in itertools.groupby(far.texts)]
+verdict(got == texts, f"{DDS}: on the robot a subscriber got {near.texts}; on the teammate {far.texts}")
