@@ -41,5 +41,6 @@ for publisher, text in zip(publishers[:1] * 3 if CONTROL else publishers, texts)
         until(lambda: text in far.texts, 10)
     until(lambda: text in far.texts, 3)
 # The newest comes again if an older publisher's message was unacknowledged, and so may have come after it (details.md).
-got = far.texts if CONTROL else [text for text, _ in itertools.groupby(far.texts)]
+may_repeat = "--busy" in sys.argv and not CONTROL and len(far.texts) <= 5 and far.texts.count("go") == 1
+got = [text for text, _ in itertools.groupby(far.texts)] if may_repeat else far.texts
 verdict(got == texts, f"{DDS}: on the robot a subscriber got {near.texts}; on the teammate {far.texts}")
