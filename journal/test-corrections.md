@@ -1180,3 +1180,7 @@ By reading, it found the yard, the rover, the pause, the swarm's limits and the 
 
 `a_mesh_that_proves_fast_is_not_flooded_at_once` was expected to fail because `"auto"` was later than a declared rate. On 16cb99f1 that rested on one late record against none in 24 runs, and a change of frames made it one against five.
 Over 120 runs the two have 28 and 14, and 16cb99f1 has 11 and 4. The test now plays 144 runs of `"auto"` under the same limit of 120, and is expected to fail its demand for none.
+
+## A further symptom of a team that stays full
+
+After a change in the order of events, the open case `prefixes-7350350` ended with bytes still owed between its full nodes. Its row says that the team stays full, so the case now names that symptom too.
