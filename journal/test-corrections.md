@@ -1176,7 +1176,20 @@ By reading, it found the yard, the rover, the pause, the swarm's limits and the 
 - The slow mesh's margin grew with a regression, so nine runs could have been late by any amount. It is now at most 150. The form with 240 seeds nearly always caught half as many late again, so this one is still weaker there.
 - A shaper's single run must have 4 Mbit/s, where it was 5 and then 3.5. The least that was measured is 4.45.
 
+## The newest of several publishers' messages may come twice
+
+`bridge-volatile-misses-second-publisher --busy` failed once in CI, and once before, with `go, slow, stop, stop`. It freezes its subscriber as soon as that has a message, which can be before it has acknowledged that.
+The bridge then cannot know that `slow` came before `stop`, and publishes the newest again, as `details.md` has said since 0.8.0.
+With the subscriber's acknowledgements dropped by a firewall, this build and 0.8.0 both gave just that sequence, in one run each. With its requests for repair dropped too, both gave `go, stop, slow, stop`, so the repeat is needed.
+
+With `--busy`, the test now lets `slow` and `stop` directly follow themselves, in five messages at most. It still demands all three, in order and ending on the newest, and otherwise each just once.
+A second model checked the correction, and had it narrowed to that.
+
 ## A fast mesh's first seconds
 
 `a_mesh_that_proves_fast_is_not_flooded_at_once` was expected to fail because `"auto"` was later than a declared rate. On 16cb99f1 that rested on one late record against none in 24 runs, and a change of frames made it one against five.
 Over 120 runs the two have 28 and 14, and 16cb99f1 has 11 and 4. The test now plays 144 runs of `"auto"` under the same limit of 120, and is expected to fail its demand for none.
+
+## A further symptom of a team that stays full
+
+After a change in the order of events, the open case `prefixes-7350350` ended with bytes still owed between its full nodes. Its row says that the team stays full, so the case now names that symptom too.
