@@ -95,9 +95,13 @@ fn frames_are_flooded_again_once_fast_links_have_fallen() {
 /// Nodes that take these for a mesh are late, refuse poses, and deliver a tenth to a half.
 #[test]
 fn jitter_and_an_access_point_do_not_pass_for_a_mesh() {
-    for text in [include_str!("../lookalikes/jitter.toml"), include_str!("../lookalikes/access-point.toml")] {
+    for (text, least_share) in [
+        (include_str!("../lookalikes/jitter.toml"), 0.2),
+        (include_str!("../lookalikes/frames-pass-each-other.toml"), 0.025),
+        (include_str!("../lookalikes/access-point.toml"), 0.2),
+    ] {
         let reports = drawn::play_seeds(text, 1..=4);
         let (late, share) = (drawn::late(&reports), drawn::mean(&reports, |report| report.delivered_share));
-        assert!(late < 40 && share > 0.2, "{late} {share}");
+        assert!(late < 40 && share > least_share, "{late} {share}");
     }
 }

@@ -162,3 +162,8 @@ fn a_mesh_whose_fast_links_fall_is_still_late() {
 fn a_mesh_whose_copies_collide_is_still_not_found() {
     expect_break("colliding-mesh-is-not-found");
 }
+
+#[test]
+fn jitter_before_the_radio_still_passes_for_a_mesh() {
+    expect_break("send-jitter-passes-for-mesh");
+}

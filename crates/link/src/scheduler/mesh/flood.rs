@@ -168,7 +168,6 @@ impl Flood {
     /// Forgets what was judged against another rate.
     pub fn retime(&mut self) {
         (self.plain_until, self.is_in_doubt, self.once) = (Time::ZERO, true, None);
-        self.jittery_until = Time::ZERO;
     }
 
     /// Notes that a finding has ended. Unless it was refuted, the mesh may only have been quiet.
@@ -231,7 +230,7 @@ impl Flood {
             return;
         }
         // Single frames then seem faster than they are.
-        let has_jitter = self.sample.has_jitter();
+        let has_jitter = self.sample.has_jitter() || now < self.jittery_until;
         let believed = links.intervals.base_rate.times(JITTERY_RATE);
         let once = FrameCost { rate: if has_jitter { once.rate.min(believed) } else { once.rate }, ..once };
         // The rate of single frames swings while it is new, and with the hops of those that are timed.
@@ -282,10 +281,9 @@ impl Flood {
                     && !has_hidden(now, links)
                     && !sample.refutes(least_flood));
         let absent = (links.members.len() + 1) as f64 / radios as f64;
-        let is_jittery = now < self.jittery_until;
         // A radio that is only assumed to have the nominal rate may be faster, so that its copies seem fewer.
         let has_known_rate =
-            !links.intervals.is_auto || is_jittery && links.intervals.top_rate <= links.intervals.base_rate;
+            !links.intervals.is_auto || has_jitter && links.intervals.top_rate <= links.intervals.base_rate;
         let least =
             LEAST_COPIES.max(if absent > 1.0 || has_known_rate { radios as f64 * SURE_COPIES } else { 0.0 });
         let is_sound =
@@ -297,7 +295,7 @@ impl Flood {
             self.evidence.0 = (self.evidence.0 - weight).max(0.0);
             self.is_found &= self.evidence.0 > 0.0;
         }
-        let may_be_jitter = is_jittery && sample.standing_queue() < JITTERY_JAM;
+        let may_be_jitter = has_jitter && sample.standing_queue() < JITTERY_JAM;
         let is_flood = |taken: f64| self.is_found || taken >= one_copy * least && !may_be_jitter;
         let Some(taken) = measured.filter(|taken| is_sound && is_flood(*taken)) else {
             self.evidence.0 *= if self.is_found { 1.0 } else { KEPT };
@@ -306,7 +304,7 @@ impl Flood {
         if !self.is_found && now > self.evidence.1 + SAMPLE_MEMORY {
             (self.evidence.0, self.sums) = Default::default();
         }
-        let is_unmistakable = is_clear && !is_jittery && taken >= one_copy * MANY_COPIES;
+        let is_unmistakable = is_clear && taken >= one_copy * MANY_COPIES;
         let weight = if is_unmistakable { weight * 2.0 } else { weight };
         self.evidence = ((self.evidence.0 + weight).min(SAMPLES[1] * 2.0), now);
         // Without a queue, a wait may be jitter, and a higher cost would only leave more air idle.
