@@ -103,3 +103,17 @@ has whole. If any clock had been fast, the name then stood for the older file fo
 | Announce no file until the node has caught up | Its first neighbour may not have the old manifest. Not built. |
 | Order by the version of the first manifest | Built. It mended the wipe only: the guess that a node's versions rise across keys was wrong. |
 | **Order by that version's epoch and then by the time, and keep the time of cancelled files in one key** | Chosen. It costs a byte in each manifest, and one small record for a cancel. |
+
+## 0.9.0: what a time cannot decide
+
+Five wrong answers came from one habit: a time or a count stood in for knowledge that a fast clock, a backup or a lost disk had taken. Each now goes by what the node knew when it acted.
+
+| question | before | now |
+| --- | --- | --- |
+| [Is a file later than a forgotten one?](bugs/files/fast-clock-keeps-forgotten-name.md) | By their times. | Its manifest names the last files that its sender knew of. |
+| [Is a file without a note the last?](bugs/files/live-backup-gives-name-to-older-file.md) | Always. | Only if a program has just sent it. Otherwise it has the epoch in which it was accepted. |
+| [Is a block of ids finished?](bugs/files/carried-file-is-forgotten-with-its-block.md) | If no known file is left in it. | If its series has also gone beyond it. |
+| [Is a deletion of this file?](bugs/files/backup-revives-cancelled-file-beside-fast-clock.md) | By their times. | By their epochs. |
+| [Who may have a cancelled file?](bugs/files/former-recipient-takes-cancelled-plan.md) | Those in the present `to`. | Anybody, if the file is from an earlier revision. |
+
+The new fields lie at the ends of notes and states, so the old forms read as before. The simulator still plays no files, so only scripts on real processes check these rules.
