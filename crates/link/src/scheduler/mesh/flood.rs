@@ -47,10 +47,16 @@ const JAM: Duration = ms(25);
 const WEIGHTS: [f64; 2] = [0.4, 4.5];
 /// It counts once at least if it has no jitter, all teammates are heard, and losses leave no more than this factor in doubt.
 const CLEAR_LOSS: f64 = 1.15;
+/// It then counts double from this many copies on, which no access point has. Or pipes may begin first, and leave no samples.
+const MANY_COPIES: f64 = 4.0;
 /// Behind jitter, one copy is not taken to go at over this many times the nominal rate.
 const JITTERY_RATE: f64 = 2.0;
 /// There it takes a queue that no jitter explains.
 const JITTERY_JAM: Duration = ms(90);
+/// No mesh is taken to carry a broadcast in less.
+const LEAST_AIR: Duration = Duration::from_micros(250);
+/// Nor at over this many times the rate that it goes by, which may only be assumed.
+const FASTER_RADIO: u32 = 3;
 /// From this many radios on, a finding that no other node has made too counts only for its finder, and for this long.
 const MANY_RADIOS: usize = 5;
 const LONE_TIME: Duration = Duration::from_secs(3);
@@ -86,6 +92,8 @@ pub struct Flood {
     /// When it was not, and whether two nodes have been finders at once since there was none.
     unfound_at: Time,
     is_seconded: bool,
+    /// When another node's frame last came, and until when the radio counts as having jitter.
+    heard_at: Time,
     jittery_until: Time,
     /// A frame's overhead, in bytes.
     overhead_bytes: usize,
@@ -107,6 +115,7 @@ impl Flood {
             is_found: false,
             unfound_at: Time::ZERO,
             is_seconded: false,
+            heard_at: Time::ZERO,
             jittery_until: Time::ZERO,
             overhead_bytes: OVERHEAD_BYTES[0],
             is_in_doubt: true,
@@ -159,6 +168,7 @@ impl Flood {
     /// Forgets what was judged against another rate.
     pub fn retime(&mut self) {
         (self.plain_until, self.is_in_doubt, self.once) = (Time::ZERO, true, None);
+        self.jittery_until = Time::ZERO;
     }
 
     /// Notes that a finding has ended. Unless it was refuted, the mesh may only have been quiet.
@@ -179,6 +189,16 @@ impl Flood {
     /// Notes a frame that was fanned out.
     pub fn note_copy(&mut self, frame: Broadcast) {
         self.shadow.note_copy(frame);
+    }
+
+    /// Notes jitter if a frame follows the last sooner than the radio can have carried it. Jitter that lets frames pass each other seldom brings them closer.
+    fn note_gap(&mut self, links: &Links, frame: Broadcast) {
+        if frame.times.is_some() {
+            let gap = frame.at - std::mem::replace(&mut self.heard_at, frame.at);
+            if gap < LEAST_AIR.max(links.intervals.top_rate.packet_time(frame.bytes) / FASTER_RADIO) {
+                self.jittery_until = frame.at + SAMPLE_MEMORY;
+            }
+        }
     }
 
     /// Drops a finding that has stayed this node's alone.
@@ -202,6 +222,7 @@ impl Flood {
         // The large frames by which one copy is timed become few, and may all have crossed several hops.
         self.once = if self.is_found && !is_slowed { self.once } else { None };
         let once = *self.once.get_or_insert(once);
+        self.note_gap(links, frame);
         if self.cost(now, radios).is_some_and(|flood| self.shadow.note(frame, [once, flood], radios)) {
             *self =
                 Self { plain_until: now + PROMPT_MEMORY, is_in_doubt: false, ..Self::new(self.told.len()) };
@@ -211,9 +232,6 @@ impl Flood {
         }
         // Single frames then seem faster than they are.
         let has_jitter = self.sample.has_jitter();
-        if has_jitter {
-            self.jittery_until = now + SAMPLE_MEMORY;
-        }
         let believed = links.intervals.base_rate.times(JITTERY_RATE);
         let once = FrameCost { rate: if has_jitter { once.rate.min(believed) } else { once.rate }, ..once };
         // The rate of single frames swings while it is new, and with the hops of those that are timed.
@@ -288,6 +306,8 @@ impl Flood {
         if !self.is_found && now > self.evidence.1 + SAMPLE_MEMORY {
             (self.evidence.0, self.sums) = Default::default();
         }
+        let is_unmistakable = is_clear && !is_jittery && taken >= one_copy * MANY_COPIES;
+        let weight = if is_unmistakable { weight * 2.0 } else { weight };
         self.evidence = ((self.evidence.0 + weight).min(SAMPLES[1] * 2.0), now);
         // Without a queue, a wait may be jitter, and a higher cost would only leave more air idle.
         if queue < JAM / 2 && self.found().is_some_and(|air| air * (radios as u32) < ms(1).mul_f64(taken)) {
