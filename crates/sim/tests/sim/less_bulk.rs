@@ -19,6 +19,24 @@ fn fast_poses_on_a_fast_mesh_leave_bulk_its_air() {
     assert_delivers(include_str!("../less/fast-mesh.toml"), 0.017);
 }
 
+#[test]
+#[should_panic(expected = "bulk gets less")]
+fn an_access_point_with_fast_and_slow_stations_is_used_in_full() {
+    assert_delivers(include_str!("../less/mixed-access-point.toml"), 0.36);
+}
+
+#[test]
+#[should_panic(expected = "bulk gets less")]
+fn a_crowd_with_much_jitter_leaves_bulk_its_air() {
+    assert_delivers(include_str!("../less/crowd-with-much-jitter.toml"), 0.4);
+}
+
+#[test]
+#[should_panic(expected = "bulk gets less")]
+fn short_backlogs_find_the_fast_links_of_a_line() {
+    assert_delivers(include_str!("../less/line-with-short-backlogs.toml"), 0.55);
+}
+
 /// Unicast then seems six times as fast as broadcast. A team that stays with its pipes delivers 7%.
 #[test]
 fn pipes_do_not_hide_a_rise_of_the_rate() {
