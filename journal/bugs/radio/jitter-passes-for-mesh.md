@@ -10,6 +10,8 @@
 
 **A first form** asked that one frame in sixteen come within 100 µs of the last, as they do in the simulator, whose jitter keeps their order. On real processes, where frames passed each other, a second model tester still had up to 259 poses refused. Now one frame that comes too soon is enough.
 
+**Open.** Jitter before the radio brings no frames together, and still passes for a mesh: `send-jitter-passes-for-mesh`.
+
 **Cost.** A model tester's mesh of ten, whose copies collide, is no longer found: `colliding-mesh-is-not-found`. It is as late as in 0.8.0. [The runs](../../regressions-of-speed.md#meshes).
 
 **Test.** `jitter_and_an_access_point_do_not_pass_for_a_mesh`.
