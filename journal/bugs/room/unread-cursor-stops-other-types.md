@@ -13,5 +13,6 @@
 **Test.** The script of this name.
 
 **That fix was incomplete,** and the script failed once in CI. A fast writer can be full by the time it hears of the refusal, and what it owes then never drains. With either node paused at random, it failed in 2 runs of 36.
-Now a type also leaves that sixteenth while a neighbour with room is an eighth of the budget behind in it. It then failed in 1 run of 96, with longer pauses: a writer whose neighbour is out of range still fills up.
+Now a type leaves a 64th of the budget while a neighbour with room is an eighth behind in it. A writer whose neighbour is out of range still fills up.
+At first it left that sixteenth, and failed in 1 run of 96. A model tester showed that mission-critical records were then refused before key ones: `backlog-of-findings-stops-findings`.
 `a_writer_that_outruns_the_air_leaves_room_for_other_types_when_a_cursor_stops_its_own` fails without that.

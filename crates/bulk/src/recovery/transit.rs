@@ -9,6 +9,7 @@
 //! taken bytes for that one, so it starts the next round with a proposal of its own. A node that has lost its room
 //! for transits does the same with what it holds already, which frees that room again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rille_log::RunNo;
@@ -113,22 +114,19 @@ impl Bulk {
     fn note_refused_types(&self, cx: &mut Context) {
         let roomy: NodeSet =
             cx.links.neighbours.iter().filter(|node| cx.links.peer(*node).full.is_none()).collect();
-        let is_refused = |no: &RunNo| {
-            let mut views = (roomy & cx.store.keepers(*no))
-                .iter()
-                .map(|node| &self.views[*no as usize].nodes[node.index()]);
-            // A writer that is far ahead could be full by the time it hears of a refusal.
-            let (run, lead) = (&cx.store[*no], cx.store.largest_record() / 2);
-            let is_far_ahead =
-                |prefix: u64| run.name.origin == cx.store.me && run.end.saturating_sub(prefix) > lead;
-            views.any(|theirs| {
-                theirs.limit.is_some_and(|limit| limit <= theirs.prefix) || is_far_ahead(theirs.prefix)
-            })
-        };
-        let refused =
-            self.active.iter().flatten().copied().filter(|no| cx.store.has_records(*no)).filter(is_refused);
-        let kinds = refused.map(|no| cx.store[no].name.kind).collect();
-        cx.store.set_refused(kinds);
+        let (mut refused, mut far_ahead) = (BTreeSet::new(), BTreeSet::new());
+        for no in self.active.iter().flatten().copied().filter(|no| cx.store.has_records(*no)) {
+            let (run, lead) = (&cx.store[no], cx.store.largest_record() / 2);
+            for node in (roomy & cx.store.keepers(no)).iter() {
+                let theirs = &self.views[no as usize].nodes[node.index()];
+                if theirs.limit.is_some_and(|limit| limit <= theirs.prefix) {
+                    refused.insert(run.name.kind);
+                } else if run.name.origin == cx.store.me && run.end.saturating_sub(theirs.prefix) > lead {
+                    far_ahead.insert(run.name.kind);
+                }
+            }
+        }
+        cx.store.set_refused(refused, far_ahead);
     }
 
     /// A full node is sent no bytes, so only a summary shows it that there are some to propose a transit for.

@@ -61,6 +61,7 @@ pub struct Room {
     stranded: BTreeMap<RunNo, Range<u64>>,
     /// The types that a voter or member in range refuses, although it has room for others.
     refused: BTreeSet<TypeId>,
+    far_ahead: BTreeSet<TypeId>,
     /// For each type, the size of the last write that was refused, until there is room for it.
     unwritten: BTreeMap<TypeId, u64>,
     /// The size of the write that waits for room, or 0.

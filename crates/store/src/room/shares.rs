@@ -35,15 +35,18 @@ impl Store {
 
     /// The same for a bulk type. One that piles up, here or on a neighbour, stops while the others still have room.
     pub fn room_kept_from_type(&self, kind: TypeId) -> u64 {
-        match self.stops_early(kind) || self.room.refused.contains(&kind) {
-            true => self.room_to_spare(),
-            false => self.room_kept_from(Class::of(&self.schema, kind)),
+        let kept = self.room_kept_from(Class::of(&self.schema, kind));
+        match () {
+            () if self.stops_early(kind) || self.room.refused.contains(&kind) => self.room_to_spare(),
+            // It could have filled the node by the time that it is refused. It still goes on after less urgent types.
+            () if self.room.far_ahead.contains(&kind) => kept + self.step_room() / 4,
+            () => kept,
         }
     }
 
-    /// Says which types a voter or member in range refuses or is far behind in, although it has room for others.
-    pub fn set_refused(&mut self, kinds: BTreeSet<TypeId>) {
-        self.room.refused = kinds;
+    /// Says which types a voter or member in range refuses, although it has room for others, and in which this node is far ahead of one.
+    pub fn set_refused(&mut self, refused: BTreeSet<TypeId>, far_ahead: BTreeSet<TypeId>) {
+        (self.room.refused, self.room.far_ahead) = (refused, far_ahead);
     }
 
     /// Notes that a write of this size was refused for want of room.

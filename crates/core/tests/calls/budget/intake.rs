@@ -139,7 +139,7 @@ fn a_writer_that_outruns_the_air_leaves_room_for_other_types_when_a_cursor_stops
             team.step();
         }
         assert!(team.nodes[0].status(team.now).peers[0].owed_key > 1_000_000);
-        assert!(team.call_write(0, LATEST, &[("", &[1; 60_000])]).is_ok(), "{pause}");
+        assert!(team.call_write(0, LATEST, &[("", &[1; 20_000])]).is_ok(), "{pause}");
     }
 }
 
