@@ -116,7 +116,12 @@ impl Shelf {
         };
         change(&mut saved);
         let file = File::options().write(true).open(self.state_path(id))?;
-        file.write_all_at(&checked(&saved), 0)?;
+        let bytes = checked(&saved);
+        // An older release's state is shorter. A power cut could keep the new bytes and the old length, so only a full disk risks that.
+        if bytes.len() as u64 != file.metadata()?.len() && self.save(id, &saved).is_ok() {
+            return Ok(true);
+        }
+        file.write_all_at(&bytes, 0)?;
         file.sync_data()?;
         Ok(true)
     }
