@@ -7,7 +7,7 @@ use rille_core::Refusal;
 use tonic::{Result, Status};
 
 use super::Call;
-use super::ids::{first_id, is_of, next_id};
+use super::ids::{first_id, next_id};
 use super::notes::{FileId, Manifest, Source, id_text, name_hash, now_ms};
 use super::worker::Worker;
 use crate::api::{Subject, refusal};
@@ -121,14 +121,8 @@ impl Worker {
         }
         let random = getrandom::u64().map_err(|error| Status::internal(error.to_string()))?;
         let me = self.shared.identity.me;
-        let own = self
-            .catalog
-            .manifests
-            .iter()
-            .filter(|(id, (it, _))| is_of(**id, me) && it.origin == self.catalog.me);
-        let noted = || own.max_by_key(|(_, (it, _))| it.rank()).map(|(id, (it, _))| (*id, it.epoch));
         let epoch = self.catalog.settled_epoch();
-        let id = match self.last_id.or_else(noted) {
+        let id = match self.last_id.or_else(|| self.catalog.last_of_series(me)) {
             // No disk has been lost since, or this boot has begun the series for that.
             Some((last, then)) if then == epoch || then.is_none() => next_id(me, last, random),
             last => first_id(me, last.map(|(last, _)| last), random),

@@ -142,6 +142,17 @@ impl Catalog {
             .chain(self.progress.range(ids).map(|(id, _)| *id))
     }
 
+    /// The id and epoch of the last file in the series of this node's newest. That one may be a repeat, with an old id.
+    pub fn last_of_series(&self, me: NodeId) -> Option<(FileId, Option<u64>)> {
+        let own = |ids: RangeInclusive<FileId>| {
+            let files = self.manifests.range(ids).map(|(id, (file, _))| (*id, file));
+            files.filter(move |(id, file)| is_of(*id, me) && file.origin == self.me)
+        };
+        let newest = own(0..=FileId::MAX).max_by_key(|(_, file)| file.rank());
+        let series = std::iter::successors(newest, |(id, _)| own(ids_after(*id)).last());
+        series.last().map(|(id, file)| (id, file.epoch))
+    }
+
     /// Whether a [read](Self::read) has shown that an own file's notes were deleted after it was sent. Within an epoch, an origin deletes
     /// only blocks that it has passed. The times would not tell, since a file's may be that of a teammate's clock.
     pub fn is_swept(&self, id: FileId, file: &Manifest) -> bool {
