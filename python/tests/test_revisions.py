@@ -215,6 +215,7 @@ def test_a_command_is_answered_though_its_type_has_become_read_only(team: list[N
     with ThreadPoolExecutor() as pool, rover.client.serve("order") as requests:
         call = pool.submit(lander.client.call, "order", "rover-1", b"drill", timeout=2 * LONG)
         request = requests.next(LONG)
+        assert request is not None
         apply(lander, with_key(show(lander), "order", "read_only = true"))
         await_revision(2, *team)
         request.reply(b"done")
