@@ -62,3 +62,47 @@ What is still worse has a row in the known issues, and a scenario in `crates/sim
 
 ## The shipped scenarios
 
+Seeds 770001 to 770003, with the same files for both. Cells are the mean picture / delivered, and each run's late deliveries. The short shifts use `"auto"` unless stated.
+
+| scenario | 0.8.0 | late | 34768639 | late |
+| --- | --- | --- | --- | --- |
+| `access-point` | 69.6 / 60.2 | 0, 0, 0 | 68.3 / 58.1 | 0, 0, 0 |
+| `alarms` | 91.8 / 92.9 | 4, 0, 0 | 92.0 / 92.8 | 1, 0, 0 |
+| `backlog` | 0.6 / 1.3 | 0, 0, 0 | 0.7 / 1.4 | 0, 0, 0 |
+| `bursty` | 95.0 / 98.9 | 0, 0, 0 | 94.9 / 98.9 | 0, 0, 0 |
+| `casualty` | 61.3 / 49.2 | 0, 0, 0 | 61.3 / 49.0 | 0, 0, 0 |
+| `cellular` | 81.1 / 75.2 | 0, 0, 0 | 81.1 / 75.5 | 0, 0, 7 |
+| `chain-wifi` | 3.4 / 6.9 | 0, 0, 0 | 3.3 / 6.8 | 0, 0, 0 |
+| `chain` | 69.3 / 52.4 | 0, 0, 0 | 68.9 / 52.7 | 0, 0, 0 |
+| `chatter` | 98.2 / 99.6 | 0, 0, 0 | 98.2 / 99.6 | 0, 0, 0 |
+| `crowd` | 63.0 / 40.0 | 0, 0, 0 | 64.6 / 44.4 | 0, 0, 0 |
+| `demo` | 55.6 / 44.5 | 0, 0, 0 | 55.5 / 44.5 | 0, 0, 0 |
+| `dock` | 28.5 / 56.8 | 0, 0, 0 | 28.4 / 56.6 | 0, 0, 0 |
+| `fading` | 78.7 / 42.6 | 0, 0, 0 | 78.7 / 42.6 | 0, 0, 0 |
+| `faint-control` | 75.1 / 29.0 | 0, 0, 0 | 75.2 / 29.1 | 0, 0, 0 |
+| `faint` | 72.6 / 26.1 | 17, 15, 23 | 72.7 / 26.3 | 16, 15, 14 |
+| `fast` | 90.9 / 97.0 | 0, 0, 0 | 87.2 / 97.0 | 0, 0, 0 |
+| `full-budgets` | 0.0 / 0.0 | 0, 0, 0 | 0.0 / 0.0 | 0, 0, 0 |
+| `jitter` | 70.2 / 48.7 | 0, 0, 0 | 70.1 / 48.6 | 0, 0, 0 |
+| `kestrel-short`, declared | 76.9 / 69.5 | 0, 0, 0 | 76.9 / 69.1 | 0, 0, 0 |
+| `kestrel-short` | 76.1 / 65.9 | 0, 0, 0 | 76.9 / 68.8 | 0, 0, 0 |
+| `kestrel-unicast` | 35.2 / 3.6 | 0, 0, 0 | 34.8 / 3.4 | 0, 0, 0 |
+| `kestrel-wifi` | 76.8 / 69.0 | 0, 0, 0 | 76.6 / 68.7 | 0, 0, 0 |
+| `laggy` | 70.3 / 49.9 | 1, 0, 0 | 70.2 / 49.8 | 2, 2, 0 |
+| `lossy` | 92.1 / 94.8 | 0, 0, 0 | 91.6 / 94.8 | 0, 0, 0 |
+| `narrow` | 84.6 / 79.1 | 0, 0, 0 | 84.6 / 79.2 | 0, 0, 0 |
+| `night` | 68.7 / 65.2 | 0, 0, 0 | 68.7 / 65.0 | 0, 0, 0 |
+| `orchard` | 72.3 / 69.9 | 0, 0, 0 | 72.3 / 70.0 | 0, 0, 0 |
+| `overload` | 69.1 / 45.0 | 0, 0, 0 | 69.2 / 45.1 | 0, 0, 0 |
+| `pair` | 67.8 / 69.4 | 0, 0, 0 | 67.8 / 69.4 | 0, 0, 0 |
+| `pasture` | 94.8 / 99.1 | 0, 0, 0 | 95.1 / 98.9 | 0, 0, 0 |
+| `patchy-short`, declared | 88.1 / 86.4 | 0, 0, 0 | 88.1 / 86.7 | 0, 0, 0 |
+| `patchy-short` | 87.8 / 83.8 | 0, 0, 0 | 88.1 / 86.2 | 0, 0, 0 |
+| `patchy-wifi` | 88.1 / 86.1 | 0, 0, 0 | 88.8 / 87.2 | 0, 0, 0 |
+| `quarry-wifi` | 37.7 / 60.8 | 1, 0, 0 | 38.6 / 63.8 | 0, 0, 0 |
+| `quarry` | 39.8 / 67.6 | 0, 0, 0 | 38.9 / 65.0 | 0, 0, 0 |
+| `tube-short`, declared | 68.2 / 44.7 | 0, 0, 0 | 68.0 / 44.0 | 0, 0, 0 |
+| `tube-short` | 68.2 / 44.4 | 0, 0, 0 | 67.9 / 44.1 | 0, 0, 0 |
+
+The late run of `cellular` is the same on 16cb99f1, and is not traced. Five further seeds had none.
+There was no time for `fleet`, `havoc`, `old-warnings`, `platoon`, `relay-line`, `ridge`, `roaming`, `routed-mesh`, `sizes`, `slow`, `star-unicast`, `star-wifi`, `throng`, `tube-to-landers`, `tube-wifi`, `unicast-outages`, `unicast-patchy`, `unicast`, `wants-tube`, `wants`, `weak`, nor for the scenarios of several hours.

@@ -11,4 +11,4 @@ until those hold twice the hole behind it (`worth::release`). A lone listener ha
 
 **Partly fixed.** [The rise is found sooner](risen-rate-goes-unused.md), so the holes are smaller and rarer. Not tried: more worth for a hole that has stood for long. Every outage leaves such holes, and evening out progress once cost a shift a tenth of its delivery.
 
-**Tests.** `no_stream_stalls_after_a_rise` is expected to fail. `tests/bugs/heavy/bulk-stalls-after-rise.py` shows it on real processes.
+**Tests.** `no_stream_stalls_after_a_rise` is expected to fail. `tests/bugs/heavy/bulk-stalls-after-rise.py` showed it on real processes, and held in two runs after that fix.
