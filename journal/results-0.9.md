@@ -32,6 +32,19 @@ The same, with f13f1fa6 and then 5c030ed7. Both have the scenario of f13f1fa6, w
 
 A node takes 0.92 of the processor time, and 1.2 MB more. The new code had the quieter host in two of the pairs. [200 teams and `fleet`](full-host.md) still have late records.
 
+### With the later fixes
+
+The same, with f13f1fa6 and then 852065e5.
+
+| seed | shares | late, of 1.8 million | urgent p99; the slowest, ms | claims' p99, s | a node, % of a core | withheld by the host, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 540000 | 64.5 / 57.1; 64.6 / 57.1 | 1; 0 | 224, 550; 217, 470 | 1.2; 1.1 | 1.83; 1.67 | 24; 2 |
+| 540300 | 65.0 / 59.6; 65.0 / 59.7 | 0; **163** | 217, 398; 218, 774 | 0.9; 1.1 | 1.82; 1.66 | 2; 1 |
+| 540600 | 63.5 / 57.4; 63.5 / 57.4 | 0; 0 | 218, 481; 217, 438 | 1.1; 1.0 | 1.78; 1.70 | 4; 3 |
+
+A node still takes 0.92 of the processor time, and 1.2 MB more. Of the 163, 94 fell in the host's second 15, when it was 75% busy and withheld next to nothing. They are not traced.
+[The regressions of the work on speed](regressions-of-speed.md) have their own page.
+
 ### Whole shifts on `"auto"`
 
 Seeds 450001 to 450003, with f13f1fa6 and then 47f7f77a. Shares are means.

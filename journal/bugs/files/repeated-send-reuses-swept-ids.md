@@ -7,3 +7,5 @@
 **Fix.** A restart goes on from the end of that file's series.
 
 **Test.** `repeated-send-reuses-swept-ids`.
+
+**What is left,** by reading: a series ends at a gap of 32,768 forgotten files.

@@ -35,11 +35,15 @@ impl Store {
 
     /// The same for a bulk type. One that piles up, here or on a neighbour, stops while the others still have room.
     pub fn room_kept_from_type(&self, kind: TypeId) -> u64 {
-        let kept = self.room_kept_from(Class::of(&self.schema, kind));
+        let class = Class::of(&self.schema, kind);
+        let kept = self.room_kept_from(class);
         match () {
             () if self.stops_early(kind) || self.room.refused.contains(&kind) => self.room_to_spare(),
-            // It could have filled the node by the time that it is refused. It still goes on after less urgent types.
-            () if self.room.far_ahead.contains(&kind) => kept + self.step_room() / 4,
+            // It could have filled the node by the time that it is refused. Room is freed only up to the limit of key records,
+            // so those cannot leave more.
+            () if class == Class::MissionCritical && self.room.far_ahead.contains(&kind) => {
+                kept + self.step_room() / 4
+            }
             () => kept,
         }
     }

@@ -128,9 +128,22 @@ fn a_cursor_that_nobody_reads_stops_only_its_own_type() {
 
 #[test]
 fn a_writer_that_outruns_the_air_leaves_room_for_other_types_when_a_cursor_stops_its_own() {
+    outrun_the_air(Urgency::MissionCritical);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "no room after the pause")]
+fn a_writer_of_key_records_that_outruns_the_air_leaves_room_for_other_types() {
+    outrun_the_air(Urgency::Key);
+}
+
+fn outrun_the_air(urgency: Urgency) {
     // The reader's node pauses, in some of these just before it stops taking the type.
     for pause in (700..1600).step_by(20) {
         let mut team = Script::new(2, BUDGET);
+        [ALL, LATEST].iter().for_each(|kind| team.team.types[kind.index()].urgency = urgency);
+        (0..2).for_each(|node| team.restart(node));
         team.run(12);
         team.events(1, ALL, Start::Cursor("leftover".into()));
         for step in 0..5000 {
@@ -138,8 +151,12 @@ fn a_writer_that_outruns_the_air_leaves_room_for_other_types_when_a_cursor_stops
             team.call_write(0, ALL, &[("", &[1; 5000])]).ok();
             team.step();
         }
-        assert!(team.nodes[0].status(team.now).peers[0].owed_key > 1_000_000);
-        assert!(team.call_write(0, LATEST, &[("", &[1; 20_000])]).is_ok(), "{pause}");
+        let reader = &team.nodes[0].status(team.now).peers[0];
+        assert!(reader.owed_key + reader.owed_mission_critical > 1_000_000);
+        assert!(
+            team.call_write(0, LATEST, &[("", &[1; 20_000])]).is_ok(),
+            "no room after the pause at {pause}"
+        );
     }
 }
 
