@@ -108,7 +108,7 @@ Simulated, on seeds 451001 to 451003, which nobody had tuned to. Cells are mean 
 `crowd` has more late records than before on these seeds, and fewer on 801 to 803. The 14 at 150 ms are not traced. What stands in the way is in [unsaved-values](unsaved-values.md), [floods](floods.md), [hidden-pipes](hidden-pipes.md),
 [auto-evidence](auto-evidence.md) and [full-host](full-host.md). A model tester found scenarios on which that code is worse than f13f1fa6. [Most have since been cured](regressions-of-speed.md), as has the next paragraph.
 
-**The work on hidden nodes is a close call.** Over 260 teams that a model tester drew, it raises the share from 17.9 to 18.9%, and the late records from 107 to 138. It stays for its gains in the yard and the pit. If those late records are not cured, it should go.
+**The work on hidden nodes is a close call.** Over 260 teams that a model tester drew, it raises the share from 17.9 to 18.9%, and the late records from 107 to 138. It stayed for its gains in the yard and the pit, and [those late records have since been cured](regressions-of-speed.md).
 On real UDP, a radio that had become faster went unused for 40 s in one of seven runs, and in none of nine with 0.8.0. `a_slow_mesh_is_no_later_at_a_measured_rate` passes by a margin that any change of frames can take.
 
 **Checks of the work on speed.** The swarm played 270 new seeds of nine foci on 47f7f77a. Four were late, and none had another violation. A record check played 221 teams on real processes, from ba5525c8 to a28c0154, a third of them with slow fsyncs.
@@ -117,3 +117,23 @@ It found [one bug](bugs/log/write-error-at-new-segment-keeps-node-down.md). The 
 **Not traced there.** On seeds 431019 and 430194 a wait said "lost" after "received", behind two or three disk faults. On 430192 an open subscription never got a wanted value that replays gave, while its writer was away.
 430057, 430064 and 430186 ended out of step or behind, and one run of 31 with `--from-now` failed. In 7 of 35 runs a node stayed down while another program kept filling its disk, as 0.8.0 does.
 An overloaded run of 200 teams had 44 `service` violations that nobody read.
+
+Those have since been traced. Two were bugs, 430194 and 430064, and the checker was wrong in the others.
+
+## Checks of the later fixes
+
+These are the fixes after 16cb99f1, whose CI had failed once on [a full disk](bugs/room/program-takes-room-of-start.md). Three testers took that commit for an hour, and six more took the fixes.
+
+- **The work on speed.** Unsaved values passed 656 real power cuts but for one rare wrong answer, now fixed. Finding a mesh failed: plain radios with jitter passed for one. That is cured for jitter on the air, and open for jitter before the radio.
+- **Fixes that were taken out,** as they did more harm than their bugs: [an observer's recall](bugs/room/copies-64.md), the bridge's second write behind a deletion, and 100,000 marks in a named cursor.
+- **The record check** played 331 teams from 16cb99f1 to 0ae941c9, and found six bugs that 0.8.0 has too. Then it played 35 on 5412aafc and over 70 on d2d4b7cd, and found one more. In those, no confirmed bulk record was lost or given twice, and no task was granted twice.
+  Its rig is now `tests/record`. The mends of file states, of file ids and of a writer that is far ahead came after it.
+- **The swarm** played 936 new seeds of 13 foci on 171d7aa2: twelve were only late, one had the gap of `copies-64`, and [two are new](bugs/waits/two-finds-of-the-swarm.md). Of 624 on 6ee5257e, four were only late, and four have the symptoms of open rows.
+
+**Leads that nobody has traced**
+
+- With 4 MiB, a node kept none of a mission-critical type's newest records in two random teams. A partly received record was given up hole by hole, for over 100 s. `rille key change` waits without a word for a paused node.
+- In 5 of 23 random upgrades from 0.8.0, and 4 of 9 from earlier releases, something differed afterwards. Those look like pruning, withheld time-sensitive records and `held()` catching up. Nobody has upgraded during a key change or an addition, or with real power cuts.
+- In 2 of 5 runs, replicated alerts were withheld after their holder's power cut, until their writer returned. One drawn team of hidden nodes had no delivery for 2 s. A load of file names once gave an older file, probably by an error of its checker.
+- Seed 200081 of `networks-200079` has a record that expires unreplicated beside a neighbour. The simulator allows no `DiskFull` for a call about a task, though a full disk now gives that.
+- A read-only time-sensitive `all` type takes any key that begins with `reply/`. The manual says so.

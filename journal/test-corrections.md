@@ -1190,6 +1190,10 @@ A second model checked the correction, and had it narrowed to that.
 `a_mesh_that_proves_fast_is_not_flooded_at_once` was expected to fail because `"auto"` was later than a declared rate. On 16cb99f1 that rested on one late record against none in 24 runs, and a change of frames made it one against five.
 Over 120 runs the two have 28 and 14, and 16cb99f1 has 11 and 4. The test now plays 144 runs of `"auto"` under the same limit of 120, and is expected to fail its demand for none.
 
+## A writer that is far ahead
+
+Its new test first demanded room for 60,000 bytes, when the margin was a sixteenth of the budget. With a 64th, which is 64 KiB there, it demands 20,000. A model tester noted that this is less strict. The same test of a key type, which has no margin, still fails.
+
 ## A further symptom of a team that stays full
 
 After a change in the order of events, the open case `prefixes-7350350` ended with bytes still owed between its full nodes. Its row says that the team stays full, so the case now names that symptom too.
