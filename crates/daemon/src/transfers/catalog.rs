@@ -149,7 +149,7 @@ impl Catalog {
             files.filter(move |(id, file)| is_of(*id, me) && file.origin == self.me)
         };
         let newest = own(0..=FileId::MAX).max_by_key(|(_, file)| file.rank());
-        let series = std::iter::successors(newest, |(id, _)| own(ids_after(*id)).last());
+        let series = std::iter::successors(newest, |(id, _)| own(ids_after(*id)).next_back());
         series.last().map(|(id, file)| (id, file.epoch))
     }
 
