@@ -126,13 +126,14 @@ These are the fixes after 16cb99f1, whose CI had failed once on [a full disk](bu
 
 - **The work on speed.** Unsaved values passed 656 real power cuts but for one rare wrong answer, now fixed. Finding a mesh failed: plain radios with jitter passed for one. That is cured for jitter on the air, and open for jitter before the radio.
 - **Fixes that were taken out,** as they did more harm than their bugs: [an observer's recall](bugs/room/copies-64.md), the bridge's second write behind a deletion, and 100,000 marks in a named cursor.
-- **The record check** played 331 teams from 16cb99f1 to 0ae941c9, and found six bugs that 0.8.0 has too. Then it played 35 on 5412aafc and over 70 on d2d4b7cd, and found one more. In those, no confirmed bulk record was lost or given twice, and no task was granted twice.
-  Its rig is now `tests/record`. The mends of file states, of file ids and of a writer that is far ahead came after it.
+- **The record check** played 331 teams from 16cb99f1 to 0ae941c9, and found six bugs that 0.8.0 has too. Then it played 35 on 5412aafc, 82 on d2d4b7cd and 11 on 0c9d0660, and found one more. In those, no confirmed bulk record was lost or given twice, and no task was granted twice.
+  Its rig is now `tests/record`. It missed 4 of 59 records that were spoiled on purpose. Only the last 11 teams had the mends of file states, of file ids and of a writer that is far ahead.
 - **The swarm** played 936 new seeds of 13 foci on 171d7aa2: twelve were only late, one had the gap of `copies-64`, and [two are new](bugs/waits/two-finds-of-the-swarm.md). Of 624 on 6ee5257e, four were only late, and four have the symptoms of open rows.
 
 **Leads that nobody has traced**
 
 - With 4 MiB, a node kept none of a mission-critical type's newest records in two random teams. A partly received record was given up hole by hole, for over 100 s. `rille key change` waits without a word for a paused node.
+- In a team that had grown to eight, `held()` once said `CatchingUp` 31 s after the last fault.
 - In 5 of 23 random upgrades from 0.8.0, and 4 of 9 from earlier releases, something differed afterwards. Those look like pruning, withheld time-sensitive records and `held()` catching up. Nobody has upgraded during a key change or an addition, or with real power cuts.
 - In 2 of 5 runs, replicated alerts were withheld after their holder's power cut, until their writer returned. One drawn team of hidden nodes had no delivery for 2 s. A load of file names once gave an older file, probably by an error of its checker.
 - Seed 200081 of `networks-200079` has a record that expires unreplicated beside a neighbour. The simulator allows no `DiskFull` for a call about a task, though a full disk now gives that.
